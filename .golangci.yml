@@ -20,7 +20,7 @@ linters:
           deny:
             - {pkg: github.com/kobalt-orbital/umbra/internal, desc: "the promise checker shares no logic with what it checks"}
         base:
-          files: ["**/internal/base/**"]
+          files: ["**/internal/base/**", "!$test"]
           allow: [github.com/kobalt-orbital/umbra/internal/base]
           list-mode: lax
           deny:

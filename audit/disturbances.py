@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from api import OPERATOR, CallError, Json
 from history import FLOODING_TENANT, GRACE_SECONDS, parse_time
-from workload import Workload
+from workload import Workload, format_time
 
 FLOOD_SECONDS = 8
 FLOOD_STREAM_COUNT = 5
@@ -92,6 +92,29 @@ class Disturber:
             self.client.call_with_retries(OPERATOR, "FleetService/DrainCell", {"cell": name})
             time.sleep(self.random.uniform(0, 0.3))
             self.client.call_with_retries(OPERATOR, "FleetService/RestoreCell", {"cell": name})
+
+    def inject_maintenance(self) -> None:
+        """The second window starts too soon for its drain to begin on time."""
+        for cell, notice_seconds in zip(self.random.sample(self.workload.cells, 2), (13, 4), strict=True):
+            window = {"start": format_time(notice_seconds), "end": format_time(notice_seconds + 6)}
+            self.client.call_with_retries(
+                OPERATOR, "FleetService/ScheduleMaintenance", {"cell": cell, "window": window}
+            )
+            start, end = max(time.time(), parse_time(window["start"])), parse_time(window["end"])
+            self.client.recorder.record_event("maintenance", cell=cell, start=start, end=end)
+        time.sleep(20)
+
+    def inject_evacuate_to_hot_cells(self) -> None:
+        """Every cell is short of heat, which the transfers from two failing cells also need."""
+        cells = self.random.sample(self.workload.cells, 2)
+        self.change_limit(self.platforms, {"heatFactor": 0.3})
+        time.sleep(GRACE_SECONDS)
+        for is_degraded, seconds in ((True, 7), (False, 0)):
+            for cell in cells:
+                request = {"cell": cell, "degraded": is_degraded}
+                self.client.call_with_retries(OPERATOR, "SimulatorService/InjectHealth", request)
+            time.sleep(seconds)
+        self.set_limit(self.platforms, 1)
 
     def start_slot_move(self) -> None:
         """Gives a shard more platforms, without cells, so that it becomes the home of more slots."""

@@ -12,7 +12,7 @@ Key = tuple[str, str]  # tenant and request ID
 Violations = Iterator[str]
 
 APPROVAL_THRESHOLD_WATTS = 600
-NOMINAL_POWER_WATTS = 2000
+NOMINAL_POWER_WATTS, SAFETY_POWER_WATTS = 2000, 200
 # The first has this running power as its own quota, and the second as the policy's default.
 CAPPED_TENANTS, CAPPED_POWER_WATTS = ["capped", "capped-by-default"], 900
 ENERGY_TENANT, CAPPED_ENERGY_WATT_HOURS = "capped-energy", 1
@@ -26,6 +26,12 @@ FINAL_STATES = {f"TASK_STATE_{name}" for name in ("SUCCEEDED", "FAILED", "CANCEL
 
 def is_finished(task: Json) -> bool:
     return task["state"] in FINAL_STATES
+
+
+def is_requeue(old: Json, new: Json) -> bool:
+    """Reports whether the consecutive revisions old and new return a failed or rejected task to the queue."""
+    is_counted = get_number(new, "requeueCount") == get_number(old, "requeueCount") + 1
+    return is_counted and old["state"] in ("TASK_STATE_FAILED", "TASK_STATE_REJECTED")
 
 
 @cache
@@ -68,12 +74,16 @@ class History:
         self.revisions: dict[Key, list[Json]] = defaultdict(list)
         for call in self.events["call"]:
             self._index_call(call)
+        self._group_cancellations = self.list_method_calls("TaskService/CancelTasks")
         for event in self.events["commit"]:
             self.commits[event["watcher"]].append(event["commit"])
             for task in event["commit"].get("tasks", []):
                 self.observations[get_key(task)].append(Observation(None, event["time"], task))
                 if event["watcher"] == 0:
                     self.revisions[get_key(task)].append(task)
+        for event in self.events["replay"]:
+            for task in event["tasks"]:
+                self.observations[get_key(task)].append(Observation(None, event["time"], task))
         for key, task in self.final_tasks.items():
             self.observations[key].append(Observation(None, float("inf"), task))
 
@@ -93,6 +103,23 @@ class History:
 
     def list_method_calls(self, method: str) -> list[Json]:
         return [call for call in self.events["call"] if call["method"] == method]
+
+    def list_group_cancellations(self, task: Json) -> list[Json]:
+        """Returns the calls of CancelTasks whose filter matches task."""
+        spec = task["spec"]
+        return [
+            call
+            for call in self._group_cancellations
+            if call["tenant"] == task["tenant"]
+            and call["request"].get("group") in (None, spec.get("group"))
+            and call["request"].get("labels", {}).items() <= spec["labels"].items()
+            and task["requestId"].startswith(call["request"].get("requestIdPrefix", ""))
+        ]
+
+    def list_reported_keys(self, field: str) -> set[Key]:
+        """Returns the tasks in one list of the reports of a restore."""
+        reports = [report for event in self.events["restore"] for report in event["reports"]]
+        return {get_key(name) for report in reports for name in report.get(field, [])}
 
     def find_failed_probes(self, kind: str) -> Violations:
         for event in self.events[kind]:

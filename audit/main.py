@@ -1,6 +1,7 @@
 """Audits Umbra's promises from outside: runs clients while nodes fail, records it all, and checks the record."""
 
 import argparse
+import contextlib
 import fileinput
 import itertools
 import json
@@ -10,7 +11,8 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from api import Client, Recorder
+from api import CallError, Client, Recorder
+from changes import ChangingWorkload
 from checks import CHECKS
 from cluster import Cluster
 from disturbances import Disturber, list_fault_names
@@ -18,8 +20,8 @@ from faults import CELL_FAULT_NAMES
 from grpc_api import GrpcClient
 from history import History, get_number
 from link_faults import LinkInjector
-from programs import ProgramWorkload
 from restore import RESTORE_CHECK_NAMES, play_restore
+from restore_checks import LOADED_RESTORE_CHECK_NAMES, remove_lost_results
 from workload import Workload
 
 FAULT_NAMES = list_fault_names(LinkInjector)
@@ -47,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def create_workload(arguments: argparse.Namespace, config_path: Path, recorder: Recorder) -> Workload:
     grpc_client = GrpcClient(arguments.relay.resolve(), config_path, recorder)
-    return ProgramWorkload(Client(config_path, recorder), grpc_client, arguments.seed)
+    return ChangingWorkload(Client(config_path, recorder), grpc_client, arguments.seed)
 
 
 def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
@@ -79,13 +81,15 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
 def run_with_disturbances(arguments: argparse.Namespace, recorder: Recorder) -> None:
     workload = create_workload(arguments, arguments.config, recorder)
     disturber, deadline = Disturber(workload, arguments.seed), time.time() + arguments.seconds
+    workload.long_job_deadline = deadline - FINISH_TIMEOUT_SECONDS / 2
     workload.start()
     for name in itertools.cycle(list_fault_names(Disturber)):
         time.sleep(5)
         if time.time() > deadline:
             break
         print(time.strftime("%T"), name, flush=True)
-        getattr(disturber, f"inject_{name}")()
+        with contextlib.suppress(CallError):  # The record has the error, and the checks judge it.
+            getattr(disturber, f"inject_{name}")()
     workload.stop(FINISH_TIMEOUT_SECONDS)
 
 
@@ -106,6 +110,8 @@ def check_history(directory: Path, check_names: list[str]) -> bool:
     with fileinput.input([directory / "history.jsonl", *directory.glob("outages.jsonl")]) as lines:
         history = History([json.loads(line) for line in lines])
     print_summary(history)
+    if history.events["restore"]:
+        history, check_names = remove_lost_results(history), LOADED_RESTORE_CHECK_NAMES
     violation_count = 0
     for name in check_names:
         violations = list(dict.fromkeys(CHECKS[name](history)))

@@ -66,9 +66,12 @@ class ProgramWorkload(Workload):
     def run_workers(self, mode: str) -> None:
         program = mode or "process"
         # The engine's slow forks make a step take about 1 s, which is three times as long as without it.
-        step_count = 40 if program == "process" else self.random.choice([40, 100])
+        step_seconds = 1 if program == "process" else 0.5
+        is_too_late = program == "process" and time.time() > self.long_job_deadline
+        step_count = 40 if is_too_late else self.random.choice([40, 100])
         expected = compute_undisturbed_result(program, step_count)
-        spec = self.build_program_spec(f"workers-{mode or 'default'}", WORKER_SCRIPT, 50, [expected])
+        job, seconds = f"workers-{mode or 'default'}", int(step_count * step_seconds)
+        spec = self.build_program_spec(job, WORKER_SCRIPT, seconds, [expected])
         spec["exec"]["env"] = {"PROGRAM": program, "STEP_COUNT": str(step_count), "STEP_SECONDS": "0.3"}
         spec["exec"]["env"]["CHECKPOINT"] = "umbra job checkpoint"
         spec["checkpointMode"] = f"CHECKPOINT_MODE_{(mode or 'unspecified').upper()}"

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter, defaultdict
-from itertools import compress
+from itertools import compress, pairwise
 
 from api import RETRYABLE_CODES, Json
 from history import (
@@ -16,8 +16,10 @@ from history import (
     get_key,
     get_number,
     is_finished,
+    is_requeue,
     parse_time,
 )
+from restore_checks import find_lost_keys
 
 # The fields that a revision fixes. The others follow the clock or the repair of copies.
 COMMITTED_FIELDS = ("cell", "epoch", "decision", "startedAt", "finishedAt", "exitCode", "failure", "move")
@@ -28,6 +30,8 @@ EXPECTED_CODES = {
     "TaskService/GetTask": {"not_found"},
     "TaskService/CancelTask": {"not_found"},
     "TaskService/ApproveTask": {"not_found", "failed_precondition"},
+    "TaskService/UpdateTask": {"failed_precondition"},
+    "TaskService/RequeueTask": {"failed_precondition"},
 }
 OVERLOAD_RECOVERY_SECONDS = 10
 
@@ -196,15 +200,18 @@ def check_operator_writes(history: History) -> Violations:
 
 
 def check_lifecycle(history: History) -> Violations:
-    """A finished task never changes, and an acknowledged cancellation leaves the task finished."""
+    """A finished task changes only by a requeue, and an acknowledged cancellation leaves the task finished."""
     for key, revisions in history.revisions.items():
-        if any(is_finished(task) for task in revisions[:-1]) or (
-            is_finished(revisions[-1]) and "reservation" in revisions[-1]
+        if any(is_finished(old) and not is_requeue(old, new) for old, new in pairwise(revisions)) or any(
+            is_finished(task) and "reservation" in task for task in revisions
         ):
             yield f"{key} changed or held a reservation after it finished"
         cancellations = history.list_calls(key, "CancelTask")
         if revisions[-1]["state"] == "TASK_STATE_CANCELLED" and not cancellations:
-            yield f"{key} was cancelled without a call"
+            submission_time = min((call["start"] for call in history.list_calls(key, "SubmitTask")), default=0)
+            group_calls = history.list_group_cancellations(revisions[0])
+            if not any(call["code"] in RETRYABLE_CODES or call["time"] > submission_time for call in group_calls):
+                yield f"{key} was cancelled without a call"
         if any(call["code"] == "ok" and not is_finished(call["response"]["task"]) for call in cancellations):
             yield f"{key} was unfinished after its cancellation"
 
@@ -225,9 +232,12 @@ def check_deadlines(history: History) -> Violations:
     """P4: no deferral or request for approval stands at the deadline, outside an outage."""
     for event in history.events["final_task"]:
         task, decisions = event["task"], event["decisions"]
-        deadline = parse_time(task["spec"]["deadline"])
+        # An update or a requeue gives its decision a new deadline.
+        revisions = history.revisions.get(get_key(task), [])
+        specs = {old["decision"]["version"]: old["spec"] for old in revisions if old["spec"] != revisions[-1]["spec"]}
         ends = [decision["decidedAt"] for decision in decisions[1:]] + [task.get("finishedAt", "9999-01-01T00:00:00Z")]
         for decision, end in zip(decisions, map(parse_time, ends), strict=True):
+            deadline = parse_time(specs.get(decision["version"], task["spec"])["deadline"])
             is_waiting = decision["outcome"] in ("OUTCOME_DEFERRED", "OUTCOME_NEEDS_APPROVAL")
             if is_waiting and end > deadline and not history.is_in_outage(end):
                 yield f"{get_key(task)}: decision {decision['version']} stood {end - deadline:.3f} s past the deadline"
@@ -286,15 +296,27 @@ def check_access(history: History) -> Violations:
     return history.find_failed_probes("access")
 
 
+def is_restore_error(event: Json, lost_keys: set[Key]) -> bool:
+    """Reports whether an error is an expired cursor, or is about a task or an input that a restore has forgotten."""
+    request_id = event["key"][1] if "key" in event else event.get("request", {}).get("requestId")
+    message = event.get("message", "")
+    is_about_lost_task = any(lost_id == request_id or f'"{lost_id}"' in message for _, lost_id in lost_keys)
+    is_missing = event["code"] in ("not_found", "invalid_argument") and (is_about_lost_task or "artifact" in message)
+    return is_missing or event["code"] == "out_of_range"
+
+
 def check_errors(history: History) -> Violations:
     """Every error is one that docs/api.md gives for its cause, and every operator's command succeeds."""
+    lost_keys = find_lost_keys(history)
     for event in history.events["call"] + history.events["stream_error"]:
         is_key_retired = any(
             step["start"] <= event["time"] <= step["time"] for step in history.events["key_retirement"]
         )
         if event["method"] == "WatchTasks" and event["code"] == "unauthenticated" and is_key_retired:
             continue
-        if event["code"] not in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
+        if event["code"] in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
+            continue
+        if not (history.events["restore"] and is_restore_error(event, lost_keys)):
             yield f"{event['method']} at {event['time']}: {event['message']}"
     for event in history.events["command"]:
         if event["exit_code"] != 0:

@@ -103,7 +103,11 @@ def build_events() -> Events:
 
     samples = [build_sample(*values) for values in ((0, 2000, 1500), (10, 1000, 1500), (14, 1000, 900), (30, 1000, 0))]
     forecast = {"start": ORIGIN + 8, "end": ORIGIN + 8, "platforms": ["p0"], "factor": 0.5}
+    window = {"cell": "p0-c0", "start": ORIGIN + 40, "end": ORIGIN + 45}
     events = {
+        "replay": {"kind": "replay", "time": ORIGIN + 9, "tasks": [running]},
+        "maintenance": {"kind": "maintenance", **window},
+        "cancellation": build_call(3, "TaskService/CancelTasks", {"requestIdPrefix": "chain-"}, {}),
         "meters": {"kind": "meters", "samples": samples},
         "forecast": {"kind": "forecast", **forecast},
         "old_write": build_write(1, 1),
@@ -178,6 +182,10 @@ def set_value(events: Events, path: str, value: Any) -> None:
         node[last] = value
 
 
+def find_violations(check_name: str, events: Events) -> list[str]:
+    return list(CHECKS[check_name](History(list(events.values()))))
+
+
 WRONG_LINK = json.dumps({"index": 1, "epoch": 1, "previous": "other", "before": "b", "after": "c"})
 CAPPED_TASK = {
     "tenant": CAPPED_TENANTS[0],
@@ -187,6 +195,8 @@ CAPPED_TASK = {
     "spec": {"powerWatts": CAPPED_POWER_WATTS + 1, "duration": "4s"},
 }
 COUNTED_TASKS = [CAPPED_TASK | {"tenant": COUNT_TENANT, "requestId": str(n)} for n in range(CAPPED_TASK_COUNT + 1)]
+WINDOW_SEGMENT = {"start": format_time(44), "end": format_time(46), "powerWatts": 700}
+RESTORE = {"kind": "restore", "start": ORIGIN + 20, "time": ORIGIN + 25, "reports": []}
 UNBACKED_DEFERRAL = {
     "version": "1",
     "outcome": "OUTCOME_DEFERRED",
@@ -194,6 +204,14 @@ UNBACKED_DEFERRAL = {
     "window": {"start": "", "reserved": True},
 }
 MUTATIONS: list[tuple[str, str, Any]] = [
+    ("agreement", "replay.tasks.0.spec.deadline", format_time(40)),
+    ("changes", "running.commit.tasks.0.spec.deadline", format_time(40)),
+    ("group_cancellations", "finished.commit.tasks.0.finishedAt", format_time(4)),
+    ("group_cancellations", "finished.commit.tasks.0.state", "TASK_STATE_RUNNING"),
+    ("maintenance", "maintenance.start", ORIGIN + 29),
+    ("maintenance", "finished.commit.tasks.0.reservation", [WINDOW_SEGMENT]),
+    ("maintenance", "fleet.cells.0.state", "CELL_STATE_DRAINING"),
+    ("restores", "restore", RESTORE | {"reports": [{"lostCheckpoints": [{"tenant": KEY[0], "requestId": KEY[1]}]}]}),
     ("dependencies", "running.commit.tasks.0.spec.dependsOn", ["other"]),
     ("dependencies", "running.commit.tasks.0.spec.inputs", [{"task": "other"}]),
     ("dependencies", "pending.commit.tasks.0.decision.reason.code", "REASON_CODE_DEPENDENCY_FAILED"),
@@ -240,7 +258,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("quotas", "running.commit.tasks", [CAPPED_TASK | {"tenant": ENERGY_TENANT}]),
     ("quotas", "running.commit.tasks", COUNTED_TASKS),
     ("lifecycle", "running.commit.tasks.0.state", "TASK_STATE_FAILED"),
-    ("lifecycle", "finished.commit.tasks.0.state", "TASK_STATE_CANCELLED"),
+    ("lifecycle", "finished.commit.tasks.0.reservation", [WINDOW_SEGMENT]),
     ("lifecycle", "approve.method", "TaskService/CancelTask"),
     ("approvals", "approve", DELETE),
     ("approvals", "approve.request.approved", False),
@@ -331,6 +349,57 @@ class ChecksTest(unittest.TestCase):
         events = build_events()
         events["pending"]["commit"]["tasks"][0]["spec"] |= {"synthetic": {}, "duration": "2s"}
         self.assertTrue(list(CHECKS["grants"](History(list(events.values())))))
+
+    def test_cancellation_needs_a_call_that_matches_and_follows_the_submission(self) -> None:
+        for path, value in (("cancellation.request.group", "other"), ("cancellation.time", ORIGIN)):
+            events = build_events()
+            set_value(events, "finished.commit.tasks.0.state", "TASK_STATE_CANCELLED")
+            self.assertFalse(find_violations("lifecycle", events))
+            set_value(events, path, value)
+            self.assertTrue(find_violations("lifecycle", events))
+
+    def test_wrong_update_is_found(self) -> None:
+        for path, value in (
+            ("update.code", "failed_precondition"),
+            ("update.request.changes.priority", "PRIORITY_BATCH"),
+            ("running.commit.tasks.0.decision.version", "3"),
+            ("finished.commit.tasks.0.spec.labels", {}),
+            ("update.request.changes.deadline", format_time(45)),
+        ):
+            with self.subTest(path=path):
+                events = build_events()
+                request = {"requestId": KEY[1], "changes": {"deadline": format_time(50)}}
+                events["update"] = events["get"] | {"method": "TaskService/UpdateTask", "request": request}
+                set_value(events, "pending.commit.tasks.0.spec.deadline", format_time(40))
+                self.assertFalse(find_violations("changes", events))
+                set_value(events, path, value)
+                self.assertTrue(find_violations("changes", events))
+
+    def test_requeue_needs_a_call(self) -> None:
+        events = build_events()
+        set_value(events, "pending.commit.tasks.0.state", "TASK_STATE_REJECTED")
+        set_value(events, "running.commit.tasks.0.requeueCount", 1)
+        self.assertFalse(find_violations("lifecycle", events))
+        self.assertTrue(find_violations("changes", events))
+        request = {"requestId": KEY[1], "changes": {"deadline": format_time(50)}}
+        events["requeue"] = events["get"] | {"method": "TaskService/RequeueTask", "request": request}
+        self.assertFalse(find_violations("changes", events))
+
+    def test_wrong_restore_is_found(self) -> None:
+        for path, value in (
+            ("final", DELETE),
+            ("final.task.revision", "4"),
+            ("final.task.state", "TASK_STATE_PENDING"),
+            ("approve.response.task.revision", "9"),
+            ("approve.response.task.epoch", "2"),
+            ("approve.response.task.checkpoint", {"outputCount": "3"}),
+            ("restore.reports", [{"unknownTasks": [{"tenant": KEY[0], "requestId": KEY[1]}]}]),
+        ):
+            with self.subTest(path=path):
+                events = build_events() | {"restore": RESTORE.copy()}
+                self.assertFalse(find_violations("restores", events))
+                set_value(events, path, value)
+                self.assertTrue(find_violations("restores", events))
 
     def test_each_check_has_a_mutation(self) -> None:
         self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))

@@ -66,6 +66,8 @@ class Workload:
         self.watched_keys: set[Key] = set()
         self.is_submitting = self.is_watching = True
         self.has_unrated_cells = False
+        # The last time at which to submit a job of 100 s, which must finish within the timeout of stop.
+        self.long_job_deadline = time.time() + 30
         self.submitters: list[threading.Thread] = []
         self.observers: list[threading.Thread] = []
 
@@ -131,6 +133,20 @@ class Workload:
             except CallError as error:
                 self.record_event("stream_error", method="WatchTasks", code=error.code, message=str(error))
                 time.sleep(0.1)
+                if error.code == "out_of_range":  # Only a restore excuses this.
+                    cursor = self.renew_cursor(watcher)
+
+    def renew_cursor(self, watcher: int) -> str:
+        """Returns a cursor of the present. Watcher 0 also replaces live_keys from a listing."""
+        while True:
+            with contextlib.suppress(CallError):
+                response = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))
+                if watcher == 0:
+                    tasks = self.client.list_pages("TaskService/ListTasks", "tasks")
+                    self.live_keys = {get_key(task) for task in tasks if not is_finished(task)}
+                    self.watched_keys |= set(map(get_key, tasks))
+                return str(response["cursor"])
+            time.sleep(0.1)
 
     def watch_selection(self) -> None:
         """Watches one tenant, or one recent task, for a few responses on each of two streams."""

@@ -31,6 +31,8 @@ type fakeServer struct {
 	callCount atomic.Int64
 	getTask   func(context.Context) (*umbrav1.Task, error)
 	getRoutes func() *umbrav1.GetRoutesResponse
+	// isCurrent is false for a server of release 0.1.0.
+	isCurrent bool
 	// isPaused makes SubmitTasks answer nothing.
 	isPaused   bool
 	submitTask func(*umbrav1.SubmitTaskRequest) error
@@ -72,6 +74,9 @@ func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 		}
 		server := grpc.NewServer()
 		umbrav1.RegisterTaskServiceServer(server, fake)
+		if fake.isCurrent {
+			umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
+		}
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		fake.address = listener.Addr().String()

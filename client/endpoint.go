@@ -32,6 +32,7 @@ const (
 	maxResendCredits = 256
 	maxMessageBytes  = 64 << 20
 	windowBytes      = 4 << 20
+	targetPrefix     = "passthrough:///"
 )
 
 // endpoint is one server. Its times are offsets from endpointPool.epoch.
@@ -87,6 +88,8 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 	pool.addResendCredits(maxResendCredits)
 	pool.latency.Store(int64(maxSilenceTimeout / 4))
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
+	releases := newReleaseChecker(len(addresses))
+	options = append(options, grpc.WithChainUnaryInterceptor(releases.interceptCall), grpc.WithChainStreamInterceptor(releases.interceptStream))
 	ctx, cancel := context.WithCancel(context.Background())
 	pool.stopRefresh = cancel
 	// Only another server can report a revocation.
@@ -96,7 +99,7 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 		options = append(options, grpc.WithPerRPCCredentials(revocations))
 	}
 	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address, options...)
+		connection, err := grpc.NewClient(targetPrefix+address, options...)
 		if err != nil {
 			return nil, errors.Join(err, pool.close())
 		}

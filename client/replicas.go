@@ -43,10 +43,8 @@ func (c *Client) waitForCluster(ctx context.Context, condition func(*umbrav1.Get
 		if err != nil || condition(cluster) {
 			return err
 		}
-		select {
-		case <-time.After(membershipPollInterval):
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
+		if err := sleepFor(ctx, membershipPollInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -104,12 +106,11 @@ func (b *backoffSequence) drawDelay() time.Duration {
 	return drawBackoff(b.retryCount)
 }
 
-// wait sleeps for the next delay. Its error is the gRPC status of ctx's end.
-func (b *backoffSequence) wait(ctx context.Context) error {
-	select {
-	case <-time.After(b.drawDelay()):
-		return nil
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
-	}
+// wait sleeps for the next delay; see sleepFor.
+func (b *backoffSequence) wait(ctx context.Context) error { return sleepFor(ctx, b.drawDelay()) }
+
+// sleepFor waits for duration. Its error is the gRPC status of ctx's end.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	wait.Sleep(ctx, duration)
+	return status.FromContextError(ctx.Err()).Err()
 }

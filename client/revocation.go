@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -133,9 +134,7 @@ func (r *revocationChecker) refreshLists(ctx context.Context, endpoints []*endpo
 		if answerCount.Load() < majorityCount {
 			delay = revocationTimeout
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return
 		}
 	}

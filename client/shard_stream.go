@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -27,20 +28,13 @@ const (
 type shardQueue struct {
 	*SubmitStream
 	shard uint32
-	ready chan struct{}
+	ready wait.Signal
 	// unsent is guarded by SubmitStream.mutex.
 	unsent []*Submission
 	// silenceCount counts the streams in a row that timed out. Each doubles the probe's timeout, for a slow link's sake.
 	silenceCount atomic.Int32
 	// outage is the error of the last response, if that had nothing but codes.Unavailable.
 	outage atomic.Pointer[error]
-}
-
-func (q *shardQueue) wake() {
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
 }
 
 func (q *shardQueue) takeUnsent() []*Submission {
@@ -82,6 +76,12 @@ func (q *shardQueue) sendBatches() {
 				stream.closeSend()
 				stream = nil
 			}
+			if stream != nil && q.options.MaxWait > 0 {
+				batch = stream.shedExcess(batch)
+				if len(batch) == 0 {
+					continue
+				}
+			}
 			for stream == nil || !stream.addPending(batch) {
 				stream = q.newStream(q.client.pool.findRoute(q.shard))
 			}
@@ -110,6 +110,7 @@ type shardStream struct {
 	// pending holds the requests from the oldest unanswered one on, with nil for those answered.
 	pending    []*Submission
 	firstIndex uint64
+	backlog    backlogMeter
 	// watchdog runs while pending is not empty, and restarts with each response.
 	watchdog  *time.Timer
 	hasFailed bool
@@ -158,6 +159,10 @@ func (s *shardStream) addPending(batch []*Submission) bool {
 	}
 	if len(s.pending) == 0 {
 		s.watchdog.Reset(probeDelay)
+	}
+	now := s.queue.client.pool.readClock()
+	for _, submission := range batch {
+		submission.sendTime = now
 	}
 	s.pending = append(s.pending, batch...)
 	return true
@@ -243,6 +248,7 @@ func (s *shardStream) takeAnswered(results []*umbrav1.SubmitResult) ([]*Submissi
 		}
 		s.pending[offset].SubmitResult = convertResult(result)
 		answered, s.pending[offset] = append(answered, s.pending[offset]), nil
+		s.backlog.reachedCount = max(s.backlog.reachedCount, result.RequestIndex+1)
 	}
 	for len(s.pending) > 0 && s.pending[0] == nil {
 		s.pending = s.pending[1:]

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // Submission is one request of a SubmitStream, and then its result.
@@ -23,6 +24,8 @@ type Submission struct {
 
 	// firstFailureTime is an offset from endpointPool.epoch, or 0.
 	firstFailureTime int64
+	// sendTime is such an offset too.
+	sendTime int64
 }
 
 // StreamOptions configures a SubmitStream.
@@ -31,6 +34,9 @@ type StreamOptions struct {
 	OnResults func([]*Submission)
 	// RetryDelay, if positive, replaces the exponential backoff after a retryable error.
 	RetryDelay time.Duration
+	// MaxWait, if positive, sheds load: a submission that an overloaded server is not expected to answer within
+	// that time fails at once with codes.ResourceExhausted. Otherwise it waits for its turn, as bulk work should.
+	MaxWait time.Duration
 }
 
 // SubmitStream submits a continuous flow of requests, on one SubmitTasks stream
@@ -67,7 +73,7 @@ func (s *SubmitStream) Submit(submissions ...*Submission) {
 		queue := s.getQueue(s.client.findShard(submission.Request))
 		queue.unsent = append(queue.unsent, submission)
 		if len(queue.unsent) == 1 {
-			queue.wake()
+			queue.ready.Notify()
 		}
 	}
 }
@@ -75,7 +81,7 @@ func (s *SubmitStream) Submit(submissions ...*Submission) {
 // getQueue requires s.mutex.
 func (s *SubmitStream) getQueue(shard uint32) *shardQueue {
 	for int(shard) >= len(s.shards) {
-		queue := &shardQueue{SubmitStream: s, shard: uint32(len(s.shards)), ready: make(chan struct{}, 1)}
+		queue := &shardQueue{SubmitStream: s, shard: uint32(len(s.shards)), ready: wait.NewSignal()}
 		s.shards = append(s.shards, queue)
 		go queue.sendBatches()
 	}

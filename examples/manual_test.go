@@ -45,6 +45,7 @@ func requireLines(t *testing.T, output string, expectedLines []string) {
 }
 
 func TestTutorialsAndExamplesRunTwiceInARow(t *testing.T) {
+	require.ManyCores(t)
 	t.Parallel()
 	root := require.Value(filepath.Abs(".."))
 	for page, program := range map[string]string{

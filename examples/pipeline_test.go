@@ -51,6 +51,7 @@ func (c testCluster) waitForTiles(minCount int) (succeeded []*umbrav1.Task) {
 }
 
 func TestMosaicPipelineMatchesALocalRunAfterALeaderCrashAndADrain(t *testing.T) {
+	require.ManyCores(t)
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
 	program, archive := filepath.Join(directory, "mosaic"), filepath.Join(directory, "mosaic.tar")

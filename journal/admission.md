@@ -68,8 +68,26 @@ tenants' commands, which reports therefore cannot starve, and a call that goes f
 | Quiet p99, ms | 44, 29, 25 | 13.7, 14.3, 14.7 |
 | Flood, decided a second | 128,000, 133,000, 143,000 | 97,000, 97,000, 90,000 |
 
-The flood lost 30%. The slower core accounts for about 20 points; these runs do not separate the window's part. An unloaded call takes 2 ms. The other 5 are
+The flood lost 30%. An unloaded call takes 2 ms. The other 5 are
 turns of the loop of up to 3 ms, of which a call waits for one before its execution and one after its commit. Where the servers have no idle core, the target of 15 ms is not met.
+
+## What the flood's rate depends on
+
+The same command, with the settings changed between runs of 5 s; three runs each.
+
+| Least window; time slices of reports and tenants | Flood, thousands a second | Quiet p99, ms |
+| --- | --- | --- |
+| 512; 2 and 1 ms (kept) | 78, 95, 101 | 27, 13.6, 12.6 |
+| 1,024 | 84, 96, 83 | 19, 18, 18 |
+| 512, and a full window or a quiet call ends the hold of a small entry | 87, 89, 95 | 17, 16, 16 |
+| 2,048, with that | 85, 96, 89 | 19, 19, 21 |
+| 2,048, with that; 1 and 0.5 ms | 83, 89, 90 | 17, 15, 14 |
+
+So on one machine the window costs no rate, and the whole loss is the loop's cost for a task. Across a network it did: with round trips of 3 ms the flood got 78,000 a second, and 106,000 with a least window of 2,048 or 8,192,
+while the quiet p99 rose from 32 to 40 and 49 ms. The window now grows twice as fast beyond 2 ms. Later runs on those machines, on other commits, gave about 70,000, so that change has no proven gain.
+
+At the release, three alternating runs gave a quiet p99 of 14.6, 14.3 and 14.0 ms with 91,000 to 92,000 a second, against 34, 33 and 35 ms with 124,000 to 134,000 for `8aa8782`. **The rate was not regained.**
+Its roofline is the serial loop, at 11 µs for a task's submission and exit; 130,000 a second need 7.7.
 
 ## A host that withholds CPU time
 
@@ -86,6 +104,17 @@ goroutines are runnable before they run. Above 1 ms it lowers the pool's capacit
 
 With milder starvation, 10 busy loops on 5 cores, it gained nothing for streams, and little for unary calls. A lowest capacity of 256 instead of 1,024 took another
 12 to 42 ms off the quiet p50 beside a unary flood, for up to 30% of the flood's rate; it was not kept. The signal misses time during which a running thread is descheduled.
-No admission can shorten the latency of the tenant that offers more than the host can decide, since its client retries what is refused.
+
+The flood's own latency still rose to 10 or 20 s. A stream is held back, not refused, and its transport buffers 4 MB, so the caller had no signal. Only the client knows a request's age, and bulk work should wait, so
+the caller states a limit: with `StreamOptions.MaxWait`, a request fails at once if more are ahead of it than the server has answered in that time. Sending the newest first was rejected, because it would starve a bulk submission's oldest requests.
+
+With 40 busy loops on each server's 8 cores, at 20,000 requests a second and 2.4 times the budget through an eclipse; one run each:
+
+| | Decided a second | Their p50 and p99, s | Rejected | Goodput, of the budget |
+| --- | --- | --- | --- | --- |
+| No limit | 8,000 | 9.8, 19.6 | 167,000 | 0.71 |
+| 1 s | 5,600 | 1.2, 2.7 | 130 | 0.83 |
+
+The p99 exceeds the limit because the first second admits requests at the rate from before the slowdown. A limit near the host's own latency collapses: with 60 loops and 500 ms, 2,100 a second were decided.
 
 `TestOverloadWithImmediateRetries` is unchanged. In one run with `-faults.long` its cuts took 0.10 to 0.56 s, and at most 3,856 submissions were in progress, against about 7,800 before.

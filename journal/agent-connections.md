@@ -15,7 +15,7 @@ gRPC's read buffers.
 | Keepalives slow from 0.4 to 0.9 s between 1,600 and 3,600 sessions | Kept. We had dropped this because an agent would notice a silent leader later. In such a shard its timeout is already extended by up to 6 s, and a cell is unreachable only after 3 s. |
 | An empty request waits for the loop's next step, and does not wake it | Kept |
 | No read buffer above TLS, which has its own | Kept |
-| A protocol of our own for sessions, with one goroutine a connection | Not built. The relay's figures bound its gain. |
+| A protocol of our own for sessions | Kept later, when a full fleet showed a larger gain; see below |
 | One relay a platform | Measured, not built |
 
 To the servers, a relay is one session for the 16 cells of a platform, which `umbra agent --cells-per-session 16` produces. The measurement leaves out the relay's own hop.
@@ -39,3 +39,22 @@ must speak for all of them. So each cell keeps its connection. A platform that r
 
 Much of the earlier 100 to 300 ms was probably the harness. Each connection carried the certificate of a process with 430 to 850 cells, and the collector marked those names.
 With 64 cells a certificate, 8aa8782 itself had 12 to 63 ms.
+
+## Frames instead of HTTP/2
+
+Those runs had an empty fleet. A full one allocates 120 MB a second a server, and a mark then came every 2 s. Execution traces of a leader showed the whole tail in the
+marks: in each 100 ms of one, goroutines waited 8 to 24 s in all for a processor, against 0.5 s outside. The runtime charges a goroutine's first allocation in a
+mark at least 64 KiB of scanning. Each message of a gRPC session passes three goroutines that allocate, so thousands of them did half of the marking at once, on every core.
+
+A session is now length-prefixed messages on its TLS connection (`base/framed`). The server still runs the generated handler and the same interceptor. A send
+allocates nothing, and an empty request reuses its message. The table has 3 servers, 12,800 cells and 8,000 requests a second at 1.2 times the budget, one run each on the same machines.
+
+| Sessions | p99, ms | Assists in a mark, CPU ms | Stacks, MB |
+| --- | --- | --- | --- |
+| gRPC, one a cell | 93 | 110 to 610 | 35 |
+| The same without collections; a host withheld 10% of one server | 82 | | |
+| gRPC, one a platform, as with a relay | 46 | 5 to 18 | 2 |
+| Frames, one a cell | 55, and 49 on a later build | 9 to 150 | 22 |
+
+So frames recover about four fifths of what a relay would, without its failure domain. The run without collections misled us for a while: it touches new memory all the time, and
+its loops took 60% longer. What remains is one allocation in `crypto/tls` for each record that it reads, and the packets, which a relay would merge.

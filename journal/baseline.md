@@ -27,6 +27,18 @@ processes (64 for T6). One run gives no range; treat a difference of a few perce
 | `t1-failover` | Longest gap in answers after SIGKILL (T8) | 70 ms | 332 ms |
 | all | Memory of the fleet (PSS) | 8 GiB | 5.3 to 6.8 GiB |
 
+## The wave against later releases
+
+Seeds 301 to 303, each on one machine of 8 cores that also runs the 640 agents and the load. Seed 302 had another machine than the others.
+
+| | Goodput | p99, ms | Reserved windows kept |
+| --- | --- | --- | --- |
+| `c93a7ca` | 0.905, 0.404, 0.906 | 316, over two fifths unanswered, 66 | 0.81, 0.84, 0.82 |
+| 0.1.0 | 0.952, 0.951, 0.941 | 32, 61, 25 | 0.97, 0.98, 0.98 |
+| 0.2.0 | 0.955, 0.957, 0.953 | 40, 118, 19 | 0.98, 0.99, 0.99 |
+
+The baseline's own checker failed all three of its runs. Two had only `P2/reserved_over_limit`, the rule with the error that is described below; we did not check them again. The run that collapsed also broke P4.
+
 ## The acceptance runs
 
 | Run | Result |

@@ -55,3 +55,16 @@ Two cases shaped the rule:
   transfers leadership.
 
 A single server is its own majority. [sick-nodes.md](sick-nodes.md) covers a majority that is wrong together.
+
+## Two findings without a history
+
+The checker once reported ledger time 1.5 s ahead, on a host that then failed, and twice a late publication after a restart of all servers. We derived the conditions from the code, and reproduced them.
+
+| Condition | Reproduction | Wrong | Now |
+| --- | --- | --- | --- |
+| The machine's wall clock steps forward, as after a suspension. The ledger rightly follows it, and the recorder's clock is monotonic | A step of 1.5 s during `umbra bench` gave the same finding for every later commit | The checker's input | The recorder reports the step as `history/incomplete`. The rule is unchanged, and the run still fails |
+| One server's clock is up to 1.5 s ahead while its pings take almost 1 s. The sample's uncertainty was added to the tolerance, so it passed for agreeing | `TestSlowSampleConfirmsNoWrongClock` | The product | A sample confirms only a clock that it shows to be within 1 s |
+| A thread is descheduled between its readings of the two clocks, which looks like a step | `TestStallBetweenClockReadingsIsNoStep` | The product | The reading is repeated |
+| A limit changes during an outage that ends just before the history begins. The publisher's backoff of up to 1 s then ends inside the history, which lists no outage | Three of three runs of `umbra bench` right after such an outage | The checker | Such a publication's 5 s count from the history's start |
+
+The first and the last row match the reports. We cannot exclude that the second or the third caused the one about ledger time.

@@ -138,6 +138,38 @@ wire time on these machines. System calls were 68% of its samples, and `write` i
 
 The source must store its own copy, because it counts as the third. Sending from the job's files while it does so would overlap the two, and remove neither.
 
+## The CPU's roofline at 10 Gb/s
+
+With all data in tmpfs, 30 jobs of 100 MB took 1.9 to 2.1 times their wire time on an idle machine of 8 cores, which were all busy. At 3 Gb/s they took 1.03 times.
+A profile of the whole machine gave these nanoseconds for each byte of state. A core has 0.8 ns for a byte at 10 Gb/s.
+
+| Where | Step | ns | Of which |
+| --- | --- | --- | --- |
+| Source | Capture, and the second read in the pause | 1.7 | `pread` 0.63, `write` 0.55, checksums 0.22, BLAKE3 0.14 |
+| | Read back | 0.56 | `pread` 0.33, BLAKE3 0.21 |
+| | Send | 1.4 | AES 0.38, TCP 0.31, `pread` 0.26, BLAKE3 0.18, trying to compress 0.13 |
+| | Delete the state and its copy | 0.56 | |
+| Receivers | Receive | 1.9 | `write` 0.72, AES 0.38, BLAKE3 0.25, TCP 0.22 |
+| | Read back, and check a part's earlier chunks | 0.80 | |
+| | Restore | 1.3 | `write` 0.83, `pread` 0.20, BLAKE3 0.18 |
+| Harness | The backplane's proxy | 0.55 | |
+| | The synthetic job's check of its state | 0.46 | |
+| All | Scheduling, garbage collection, handshakes, and 68 processes at rest | 2.3 | |
+
+So a source needs 5.3 cores for 10 Gb/s, its receivers 5 together, and a machine that runs everything 14.5. The proxy is 5% of that, and not the limit.
+Three fifths of the two cells' time is the kernel's, for copies and fresh pages. On this kind of virtual machine the first use of a page also faults in the host, which
+made a write to tmpfs cost 3 ns a byte. The figures above are with memory that had been used before.
+
+More cores did not reach the target of 1.2. On 32, 60 such jobs took 1.24, 1.29 and 1.29 times the wire time, and 0.1.0 took 1.68 to 1.80. A profile of a fourth run had 29 cores busy, three
+of them with other work, because tmpfs costs more when many threads use it: the writes took 5.3 ns a byte instead of 2.1, the reads back 2.4 instead of 0.66, and the deletions 2.1 instead of 0.56.
+The proxy took one core. Cells with kernels of their own would not share that cost, but we have no 10 Gb/s network to show it.
+
+| Attempt | Result |
+| --- | --- |
+| A stream for each 16 MiB instead of eight for each part, and frames in pooled buffers | 1.89 against 2.05 in one pair of runs, but 2.04 to 2.07 in three later runs with it, so no gain that the runs establish. Kept: a part makes two handshakes, not eight. |
+| Judge a round of pre-copy by its transfer alone | 1.85 to 2.06 against 2.04 to 2.07. But the warm case on 4 saturated cores paused jobs for 0.5 to 1.0 s, against 0.5 to 0.6. Dropped. |
+| Check the read back with a CRC, and send without hashing | Not built. It would save 5% of the time, and a receipt would no longer cover the digests. |
+
 ## Syncs beside an evacuation
 
 With servers and cells on one disk, an evacuation raised the p99 of decisions to over 200 ms. A probe that overwrites 32 KiB and syncs showed why:

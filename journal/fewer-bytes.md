@@ -5,7 +5,7 @@ measurement used synthetic state, which is random, so nothing was known about wh
 
 ## Each technique alone
 
-`bench/statebytes/generate.py` writes seven states with SQLite, NumPy and the photographs of scikit-image. The database, the
+The experiment, with the designs that lost, is in d5624c1. Its `bench/statebytes/generate.py` writes seven states with SQLite, NumPy and the photographs of scikit-image. The database, the
 log and the document hold rows of the Alibaba trace. The weights are normally distributed, not trained.
 `go run -C bench ./statebytes DIRECTORY` gives the share of the bytes that is sent, and the rate of one core of a shared machine.
 

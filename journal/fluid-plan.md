@@ -104,21 +104,15 @@ filling by energy or by power alone, longer leads, holding less load, another ur
 
 ## What remains
 
-**Goodput.** In the middle of a run both planners draw the same 98 to 99% of the budget. The loss is in the last 10 s, after the arrivals end: 90% and 41% of the
-budget in their two halves, against 98% and 60%. The old planner started most work at the last moment, and so had a backlog left. With priorities, standard work starts at once, and
-the batch work that waited has expired. Letting urgent batch tasks postpone jobs while few standard tasks wait regained 0.005. More would need knowledge of when arrivals end.
+**Goodput** is lost mostly after the arrivals end; [goodput-losses.md](goodput-losses.md) continues from here, and [honest-windows.md](honest-windows.md) does for the estimates.
 
 **Cost.** A task of the wave takes 3.3 transactions. Committing them alone took 30 to 36 µs on this machine, so 40 µs leaves nothing for planning. On 160 cells in a quiet
 minute the whole planner took 60 to 65 µs, where 0.1.0's took about 290.
 
-**Estimates.** A wait for one large enough cell is random, and is not within a quarter of any figure. In `overload` the arrivals stop when the
-limits return, which no rate foretells, so most of its warnings are false. A backlog of like tasks, on a fleet, a platform or a quota, is estimated within a quarter.
-
 **Small tenants.** The tables above have a least share of a tenth of the fleet, so in `stampede` a small tenant competed equally with the many that were under a tenth.
 It is now a hundredth, which used to cost goodput and no longer does, since an excess task loses no started work. Small tenants then finish
 0.93 of their standard work in `stampede` and in `wave`, and goodput is 0.937 and 0.946. It costs `stampede` warned rejections (0.73) and accurate estimates (0.26),
-and `overload` standard work (0.90). The worst single tenant
-still loses most of its work, and we did not examine why; in 0.1.0 it was one large task.
+and `overload` standard work (0.90). [The worst single tenant](goodput-losses.md#the-worst-small-tenant) still loses most of its work.
 
 ## Timers
 

@@ -24,7 +24,9 @@ A running job's inputs are covered by its reservation. An unused entry stays onl
 checked every second. Jobs get hard links, so the sandbox needs one mount however many inputs there are. The cache does not survive a
 restart of the agent, which spares it a stored format and every fsync.
 
-The unpacked size of an image or a directory is bounded, but not reserved, since the ledger does not know it.
+The ledger does not know the unpacked size of an image or a directory. Reserving its bound would take 20 GB on three cells for each task with an
+image of 1 GB, and measuring it at the upload would unpack every artifact. So a cell unpacks only into unreserved storage, and reports the size of what
+its jobs use, which the ledger subtracts from its capacity. A shared image counts once. The report lags by up to 2 s, in which the planner may reserve the same bytes.
 
 ## Placement
 
@@ -35,5 +37,6 @@ staging time there. This needs no report from the agents. A wrong guess makes th
 
 `bench/inputs` runs 200 jobs that share 445 MB on 16 cells of 4 platforms. It took 14.4 and 13.0 s on a machine with a load average above 200,
 and the cells fetched 5.8 GB: once for each of the 13 cells that held no replica. The independent measurement of 0.1.0 was 449 s and 89 GB;
-we did not repeat it, since its copies would have filled the disk. `TestInputsOnARunningCluster` checks with the simulator's meter that
+we did not repeat it, since its copies would have filled the disk. On an idle machine of 8 cores it takes 6.1 to 6.3 s, and 17.8 to 20.4 s where process mode is the
+default, because an engine's start costs 0.5 s of CPU time. `TestInputsOnARunningCluster` checks with the simulator's meter that
 each platform receives an input once.

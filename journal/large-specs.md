@@ -21,6 +21,8 @@ A spec may have 64 KiB, and a cut changes every task of a cell. One tenant with 
   and a follower puts it back before `Apply`. Such a task stays decoded, so all its records share one spec.
 - The store keeps the spec in a row of its own, which expires with the task. It commits that row before the write's batch, because a young
   task's record is visible earlier than that. A task from 0.1.0 gets its row at its first change.
+- The row has only the last spec, so a watch that read an older revision after `UpdateTask` showed it with the new deadline. Each amendment now has
+  a small row, keyed by the task's revision, from which the feed restores the earlier values.
 - A scan counts a row without its spec as 17 rows, and a watch counts the specs that it reads, so a small record cannot stand for unbounded work.
 - Each agent session has a cache at both ends. An agent of 0.1.0 does not announce one, and gets every spec.
 

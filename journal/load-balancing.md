@@ -31,11 +31,44 @@ Thousands of decisions a second in each period of 12 s, in three alternating run
 
 The slow shard went from 341 slots to between 173 and 229 in two or three steps. The first period is slower than in `8aa8782`. It has the first copy, a slower core and a
 [throttled](admission.md) pool, and we did not separate those. In one run the balancer later gave 28 slots back to the slow shard, when another one was saturated.
-The ratio of 15 servers to 3 was not measured again, and a move of a leader has run only in a unit test.
 
-## Waiting work does not change shards
+## What a move costs
 
-A task can overflow only at its first decision. Moving one that already waits is not built. The owner of a request ID never changes, and pointers, imports and
-restores all rely on that. A transfer would need a frozen task on the source, an acceptance on the target that continues its versions, and a third commit. Between those neither
-shard could reject the task before its deadline without the other, which weakens P4, and a watcher would read one task's versions from two feeds, which endangers P1.
-[Eight shards cost 0.3 to 0.5 points](sharding.md#overflow) of goodput against one, which bounds the gain for equal shards.
+Those runs moved slots after 8 s. On separate machines that was too eager. A closed loop always queues at the slowest shard, so the others look idle even when they are nearly saturated too.
+Thousands of decisions a second over 20 to 60 s, one run each:
+
+| Cluster | Without the balancer | Moves after 8 s |
+| --- | --- | --- |
+| 3 servers, of which one lost a tenth of its time to its host | 76 | 60 |
+| 3 other servers; 8aa8782 had 120 there | 120 | 116 |
+| 15 servers | 433 | 418 |
+
+Steps followed each other after 18 to 36 s, and lowered the rate while they lasted. So slots now move only after 30 s of saturation, and leaders still after 8. A leader also moves while its shard's preferred
+server is down, which the first version skipped. `TestLeaderLeavesASaturatedServerWithoutAnOperator` shows a move on running servers.
+
+## Backups
+
+A backup copies the shards one after another, and fails if the slot table changes meanwhile. The balancer at first asked every server whether it served one. A backup that began just after
+the answer, or whose server was too busy to answer, was still aborted at its end.
+
+| Option | Verdict |
+| --- | --- |
+| Let the backup span a move, and repair the pointers at the restore | Right for one move. After two, a former home can keep a pointer to a task that the backup lacks, and a resubmission could run twice. Not built. |
+| Retry the backup | It repeats all of the work, and can lose the race again. Not built. |
+| A lease on shard 0, which every move checks on the directory revision that it commits on | Kept. It also covers `umbra cluster rebalance`, and a crashed backup blocks moves for 30 s. |
+
+Waiting work does not change shards; [sharding.md](sharding.md#uneven-shards) has the measurements.
+
+## 15 servers against 3
+
+Each pass first ran five separate clusters of three on the 15 machines at once, and then one cluster of 15, with eight streams a server in both. Jobs take 2 s, 1% are pinned, and 15,000 requests a shard are outstanding.
+The figures are thousands of decisions a second over 20 s, counted by the servers, without the promise check. Builds alternated.
+
+| Seed | 8aa8782: 3 servers, mean | 15 servers | Ratio | 6a715c6: 3 servers, mean | 15 servers | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 301 | 144 | 610 | 4.2 | 138 | 626 | 4.5 |
+| 302 | 146 | 640 | 4.4 | 134 | 580 | 4.3 |
+| 303 | 138 | 530 | 3.8 | 118 | 539 | 4.6 |
+
+The goal of 4.5 in every pass is missed once, and the better ratio is no gain: 15 servers decide as much as before, and 3 decide 4 to 14% less. We did not find out why. Against single clusters of three the
+ratio ranges from 3.9 to 5.6. The slowest machine still sets the rate, and no slot moves within so short a pass. With 32 streams a server at 15 and 8 at 3, a rehearsal gave 3.5, so the size of a client's messages matters as much.

@@ -22,11 +22,25 @@ shortest recent rise instead of the last one did not help.
 
 Greedy stays ahead at short periods, since it knows the true limit and suspends for free. Gradual oscillations are treated as ramps.
 
-## The published limits are in the ledger
+## A prediction is no limit
 
-At first only the leader's memory held the limits that damping kept back. An old leader that was elected again once released limits that
-another had since replaced, and a new leader could release nothing until the cell published again. They are now a field of the
-publication's `Telemetry`, so the next publication replaces them with it, also on a leader of 0.1.0, and any leader can end the damping.
+That design kept its guess in the ledger's limits, which caused two faults. An old leader that was elected again released limits that another had since
+replaced. And after repeated cuts to nothing, a critical job waited for 60 s on an idle fleet: it was longer than the last rise, and the ledger said that no power would follow.
+The delay of a rise, the headroom of a ramp and the damping also each had their own history of falls.
 
-We looked at merging the four mechanisms that smooth limits. The delay of a rise and the damping already are one function with two
-horizons. The fallback and the withdrawal of a rise lower limits on a timer, and the headroom of a ramp changes no limit, so they stay apart.
+The ledger now always has the published limits. One history of falls for each limit (`trend.go`) predicts the next, and the prediction only shapes
+new profiles. So it can be waived for one task, needs no field in the ledger and no transaction to end it, and cannot endanger P2.
+The fallback for stale telemetry and the withdrawal of a rise remain. They smooth nothing: they lower a limit that nobody confirms.
+
+`wave --oscillating 0.5` on 320 cells, means of seeds 1 to 3 (1 to 4 in the last row):
+
+| The oscillation binds | Goodput | Standard work | Decisions a task | Moves a task |
+| --- | --- | --- | --- | --- |
+| The ledger's limits, as before | 0.919 | 0.86 | 2.3 | 0.05 |
+| Every profile but those of critical tasks | 0.932 | 0.86 | 2.9 | 0.15 |
+| **Nor a waiting task on a cell that is half free** | 0.931 | 0.86 | 2.9 | 0.15 |
+| The same for a quarter; for an eighth | 0.928 | 0.80; 0.79 | 4.5; 5.0 | 0.39; 0.50 |
+| A half, and no waiting task in a short backlog | 0.931 | 0.83 | 3.6 | 0.24 |
+
+We had expected no change in goodput. We attribute the gain, and its price in decisions and moves, to postponement, which now makes room only against the published limit, and so fills the rises.
+The plain wave is unchanged at 0.954.

@@ -54,3 +54,7 @@ its final record, so that every replica checks the versions and the epoch as for
 
 The simulation found what I had missed, in one of 3,000 seeds. A cell that was slow to learn of a task's end accepted a copy from the requeued instance, gave its receipt, and then
 deleted the copy as obsolete. A requeue now renews the grants of the replicas, so a receipt counts only from a cell that knows of it.
+
+A requeued task at first kept its start time, which the planner reads as "interrupted, with work to lose". Failing once thus gave any task precedence over higher priorities, an
+operator's pause and the approval threshold. A predicate beside the start time would have needed 20 call sites to agree. A requeue clears the time instead, at the price that
+`startedAt` is that of the latest run. Updates and requeues then joined the planner's property test, which found a leaked index and a window without its margin.

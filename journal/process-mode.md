@@ -40,7 +40,27 @@ Python job 1.4 MB, mostly the engine's kernel state. Rewriting segments that are
 
 The first row missed the target of 1 s plus 1 s a GB, and the last meets it. The second row was measured on another machine than the first, so its own gain shows only in
 the first pause falling from four times the second to about the same. A job that rewrites all of its memory still waits for the disk in each pause.
-A restore takes 2 to 3 s a GB, because the engine reads pages only from one file, which is assembled first. A move therefore misses the target.
+
+## The pause of a whole move
+
+The target holds for the time that the program does not run, and a restore took 2 to 3 s a GB. `bench/evacuate -jobs 1 -kinds memory` gives that time by the
+program's own clock. The engine reads pages only from one file, with `pread`, so they cannot be streamed into it. Each row is one or two runs on an idle machine of 8 cores.
+
+| Build | Pause at 1 GB | At 2 GB | What remains at 1 GB |
+| --- | --- | --- | --- |
+| The file is assembled and hashed in one goroutine, after the commit | 3.80, 3.77 s | 4.88 s | |
+| The target assembles each pre-copy, a start rewrites the blocks that differ, and the keys are loaded before the next save | 2.38, 2.51 s | 3.12 s | Save 0.6, transfer 0.07, assembly 0.14, the engine's start 0.25, its load 1.2 |
+| The supervisor takes the engine's page faults in parallel | 1.74, 1.96 s | | The load takes 0.45 |
+
+The final build paused for 1.44 to 1.64 s at 1 GB, and for 4.14 to 4.49 s at 4 GB, in three runs each.
+
+- **Assembly compares content.** Remembering which runs the file holds would save 0.1 s a GB, but one new page shifts the rest, and after an aborted move a segment's
+  name may stand for other pages.
+- **The load was 85% page faults**, in one thread for each contiguous gigabyte. Splitting the ranges would mean rewriting the engine's metadata. Instead the manifest lists the large extents of
+  the memory file, and the supervisor reads a byte of each page with `process_vm_readv`, which maps it in the engine. That changes no content, so a wrong list costs only memory.
+- **A third round of pre-copy gained nothing**, and paused the job for another save. Rounds now end once their pause is most of their time.
+- **The save stayed at 0.55 s a GB** although hashing became parallel and cheaper. Both ends of the socket are idle half of the time, and an unprivileged process cannot
+  enlarge its buffer. Reading the memory file in place would need the engine's metadata.
 
 ## The default
 
@@ -67,10 +87,22 @@ Their own run also failed on two cores shared with other work; two idle cores ha
 On seven separate machines, with agents that were not root, the same five jobs each passed through a power loss that dropped unsynced writes, a drain, and the destruction
 of their machine. Each started once, and its output had the digest of a run without the engine. That was one run, before the last two changes of the table above.
 
-## Saves and the meter
+## Launches and the meter
 
-A save ran in the engine's kernel, so it counted against the paused job's grant, core limit and usage, whereas a capture in the other modes is the agent's
-unmetered work. The kernel's time during a pause is now left out. Five saves of a sleeping job with 100 MB added 0.86 to 0.98 s to its CPU time before, and 0.04 to 0.07 s after.
+[The audit](audit-after-0.1.0.md) metered a suspended job at 0.375 W. Our first guess was a save, so 1da6b85 stopped counting saves as the job's CPU time.
+That was wrong: the finding recurred, and the change hid a real draw of 0.19 core-seconds for each 100 MB. It is reverted. There were two causes.
 
-This narrows what P2's meter sees, and does not lower what a save draws. Giving saves their own power in the agent's budget would, and is not built.
-It may also not explain [the audit's finding](audit-after-0.1.0.md#open): the supervisor measures a stopped job once, so a late stop could give the same reading.
+- The engine takes no call until its launcher exits, so a job that lost its power during the launch used 200 ms of CPU time at a grant of 0 W, and a large restore more.
+  The supervisor now stops the launcher and its children with `SIGSTOP`. It leaves alone the processes that the engine traces, and lets the launch end if one of those runs.
+  A pause of a job with power also lets it end, because a restored job may be within a call that needs an image.
+- The meter's window could begin at a measurement from before the stop, and so charged the old grant's time to the new one. A measurement now says whether the present grant was in effect.
+
+The second change alone would have silenced the meter, and kept the draw.
+
+## A wall clock that goes back
+
+gVisor turns a relative sleep on `CLOCK_REALTIME`, which is what glibc's `sleep` asks for, into an absolute one. A job that slept while its cell was an hour ahead
+stood still for that hour once the clock was corrected, and every later image kept the timer. No namespace shifts the wall clock, and a signal restarts the sleep with the same end.
+
+Restarting every job at a step would discard the work of those that do not sleep, and the delay ends by itself. So an image records the latest wall time that its job has seen,
+and the existing guard of the deadline takes a job out of the engine if the delay could make it late. A job that declares the mode waits.

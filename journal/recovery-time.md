@@ -27,7 +27,16 @@ The newer build's load had no pinned task on the first and the third set.
 | The same in MB/s | 133 | 45 | 48 |
 | Files: the transfer alone, MB/s | 163 | 53 | 57 |
 
-The transfer is at 80 to 100% of its link. The remaining 1 to 2.5 s are the log that grew during it. We did not repeat the run with 2.6 GiB.
+The transfer is at 80 to 100% of its link. The remaining 1 to 2.5 s are the log that grew during it.
+
+With larger stores, on one set of machines where plain TCP reached 46 to 52 MB/s, the builds alternated:
+
+| | Store, GiB | Transfer, MB/s | Active after, s |
+| --- | --- | --- | --- |
+| 8aa8782 | 2.5, 2.7, 3.1 | 35, 36, 39 | 90, 96, 97 |
+| Files | 2.9, 2.9, 3.3, 3.6 | Unknown, 54, 69, 57 | **Over 95**, 57, 52, 78 |
+
+The first run ended before its snapshot was installed, with no error in any log. We had not recorded its progress, so we cannot tell a slow link from a stall. The last run's staged files grew evenly.
 
 ## All servers restart
 
@@ -52,10 +61,28 @@ All three servers were killed at 20,000 requests a second, with a million waitin
 | 4fe34eb | 5.6, 6.1, 6.6 | 4.1 to 4.6 | 139, 1,032, 248 | 0 |
 | The same, with the heap's next pages faulted in by other threads | 5.7, 6.5, 7.1 | 4.6 to 5.4 | 308, 1,186, 931 | 0 |
 
-**The goal is missed by half.** The loss of requests after a restart did not recur with either build. The worse p99 is not the restart's: the fill before it was as slow. Its pinned tasks search
-full platforms for a preemption ([full-load.md](full-load.md)), and without them an earlier build had 34 and 41 ms. We did not repeat these runs with the limit on such searches.
-Two runs of the third variant, which was dropped, each had one `P2/late_publication`. We did not establish whether that publication began during the outage.
+That missed the goal by half. The worse p99 was not the restart's: its pinned tasks searched full platforms for a preemption ([full-load.md](full-load.md)).
+We expected page faults to matter, because these machines take 2.4 s to touch a fresh GiB, but faulting ahead gained nothing.
 
-We expected page faults to matter, because these machines take 2.4 s to touch a fresh GiB, but faulting ahead gained nothing. By a profile on another machine, what remains is the planner's 2.9 µs a task on one goroutine, 1.3 s for the ledger's pass before it,
-and about 1.5 s for the start, the store's unflushed tasks and the replay. The scan of the store alone, at about 1 µs a task, would allow 2.5 s in all. To get there, the planner must build its
-indexes in bulk and on several cores, or take requests before it has observed the tasks that start hours later.
+## From 6 s to under 2
+
+A profile of one load showed 28 s of CPU time and 4 GB of allocation for a state of 1 GB, and the planner's 2.9 µs a task on one goroutine.
+The roofline is the work that no design avoids: reading 190 MB of rows (1 µs a task), decoding them once (1 µs), two hash insertions (0.5 µs), the timelines (1 µs), and touching
+0.6 GB of fresh memory (1.5 s). That is 5 s of CPU time, or 0.6 s on 8 cores.
+
+| Change | Its own gain |
+| --- | --- |
+| Three ranges of the table are read at once, tasks are decoded into reused memory, and each timeline is built in one sweep | Allocation fell from 1.9 GB to 0.1 for decoding, and from 0.7 to 0.4 for timelines. Without the next row the load still took 4.2 to 4.7 s, because the planner's pass is serial |
+| A reserved task that cannot start yet is **dormant**: it is counted, by three goroutines, and gets its waiter a minute before its start | With the first row, the load fell from 4.2 s to 1.5 to 1.7 s, CPU time from 28 to 12 s, and the heap from 970 to 560 MB |
+| Unflushed tasks are loaded from the change feed, instead of getting their rows first | Opening the store fell from 0.2-0.7 s to 0.1-0.3 s |
+| Replicas elect a leader while they load, and it passes to the first that has loaded | With the previous row, ready after 1.6 and 1.9 s instead of 3.8 and 4.1. One of the three machines took twice as long as the others, and the election had waited for it |
+| Queued tasks are dormant too. The load queues the 32,768 most urgent, and each tick 256 more | A million queued tasks load in 0.6 to 0.7 s. With every waiter built during the load, a million reserved ones took 4.2 s |
+
+The last row has a price. For some seconds the plan lacks the least urgent part of a long backlog, so estimates are early and requests share the loop with that work.
+Timelines and tenants' usage are complete from the start, so no promise depends on it. Critical, started and dependent tasks, and those with a timer within a minute, are never dormant.
+They take the serial pass, so a million of those would still need 4 s.
+
+The replica with the longest log must win the election, and it is often the one that led before. So a loading replica may be elected, never becomes ready, and transfers the leadership, as one with a wrong clock does.
+
+In three alternating runs the shard was ready after 1.54, 1.60 and 1.56 s, against 9.5, 7.8 and 10.4 s for `8aa8782`. With a million queued tasks it took 1.27, 1.10 and 0.98 s, and the p99 of the next 10 s was 360, 503 and 369 ms.
+We did not separate the part of that tail that the new waiters cause from that of a full fleet.

@@ -8,13 +8,13 @@ shard with room, but no request may pass through a coordinator.
 | Option | Verdict |
 | --- | --- |
 | Ask other shards for a dry run | A second planning step for each deferred task, at the time when planners are busiest. Not built. |
-| Shards report free power | Free power does not say whether tasks fit: heat, fragmentation and the backlog bind too. Not built. |
-| Each server averages the first decisions that it relays | Kept. It needs no messages, and measures what matters. |
+| Shards report their backlog and free power | Kept later; see [uneven shards](#uneven-shards). |
+| Each server averages the first decisions that it relays | The first design. It needs no messages. |
 
 A server offers the home the less pressed of two random shards, and the home uses the offer only if it
-cannot start the task. The first rule made an offer only if the other shard's pressure was clearly lower.
+cannot start the task. In the first design, the first rule made an offer only if the other shard's pressure was clearly lower.
 That never fires at a low request rate, because pressure decays between requests and a full home looks
-like an idle one. Now any shard with low pressure is offered.
+like an idle one. The second offered any shard with low pressure.
 
 Goodput on real clusters of 640 cells, from `umbra scenario generate wave --state 0`. The runs of a row
 were side by side on a shared machine, once each. The planner changed between the rows.
@@ -33,6 +33,58 @@ shards, and for one that was added later and is nobody's home.
 The runs of seeds 11 and 12 failed the check `P2/reserved_over_limit` by a few watts. The fault was the
 checker's: it dated a transaction at the start of its millisecond, before the rise in the limit that caused
 it. Seed 13 ran after that fix, without a violation.
+
+## Uneven shards
+
+We wanted waiting work to use another shard's idle power, and measured first what that could gain. Each scenario is `umbra scenario generate wave --seed 7 --state 0 --flat` on
+four shards, with limits added for the platforms of single shards.
+
+| Scenario | Limits | `--load` |
+| --- | --- | --- |
+| Small | Shard 0 has 40% of its power throughout | 0.85 |
+| Cut | Shard 0 falls to 25% for 70 s, without notice | 0.9 |
+| Plane | Each shard in turn is in eclipse as a whole, for 35 s | 1.0 |
+
+The first table is goodput in virtual time, from a throwaway harness that ran one evaluator a shard. Its handover cancels never-started tasks on the most pressed shard and
+submits them to the least, four times a second and at no cost, so it bounds what a fenced transfer could gain. The parentheses give the share of tasks that overflowed.
+
+| Design | Small | Cut | Plane | The ordinary wave |
+| --- | --- | --- | --- | --- |
+| One shard | 0.945 | 0.937 | 0.943 | 0.952 |
+| No overflow | 0.887 | 0.920 | 0.927 | 0.952 |
+| Averages of relayed decisions, as in 0.1.0 | 0.925 (12%) | 0.930 (16%) | 0.930 (17%) | 0.955 (11%) |
+| The same, and tasks that need approval overflow too | 0.941 (14%) | 0.933 (18%) | 0.930 (18%) | 0.955 (11%) |
+| Reported pressure and largest cell. Kept | 0.946 (6%) | 0.931 (14%) | 0.927 (14%) | 0.954 (6%) |
+| Pressure, and a handover of waiting tasks | 0.949 | 0.933 | 0.926 | |
+| One shard whose started jobs may move only within a quarter of the platforms | 0.945 | 0.923 | 0.923 | |
+
+Most of the loss of a small shard was a fault: a task that needs approval never overflowed, and those are the tasks that its cells cannot hold. A handover adds at most 0.003, for a
+third commit and a task whose versions come from two logs, so it is not built, and P1 and P4 stay within one shard. The last row explains all that remains: a job that a cut
+suspends cannot move to another shard's platforms. Moving platforms between shards would not help it either, so the remedy is to give each shard platforms from several orbital planes.
+
+The pressure is the power of the queued waiters, less the free power, over the limits. It rides on the probe that every server already sends four times a
+second. It is no better than the averages on the whole, but needs a quarter to a half fewer second commits, and knows when a task cannot fit a shard's cells. Work in place of power, free power alone,
+forwarding without a first search, and forwarding every unlikely task were each within 0.006 of it. The other design is the commit "Let a task that needs approval overflow".
+
+| Real processes, one run each | Small | Cut | Plane |
+| --- | --- | --- | --- |
+| One shard | 0.945 | 0.936 | 0.947 |
+| Four, before | 0.928 | 0.930 | 0.933 |
+| Tasks that need approval overflow | 0.940 | 0.927 | 0.933 |
+| Pressure, with twice the margin that we kept | 0.946 | 0.930 | 0.924 |
+| 6a715c6, seeds 301 to 303: one shard | 0.964, 0.964, 0.961 | 0.954, 0.955, 0.953 | 0.958, 0.954, 0.959 |
+| The same: four shards | 0.965, 0.966, 0.963 | 0.950, 0.948, 0.938 | 0.940, 0.945, 0.944 |
+
+Those tables counted only the waiters that the plan selects, and their backlogs were short. In a long backlog that sum stops rising once the supply is taken, so the most overloaded
+shard looked like the best target. With 1,000 requests a second on 1,600 cells, two of four shards got 64% of the tasks. Counting every queued waiter fixed it.
+
+| Real processes, side by side, one run each | That overload | Small | Cut |
+| --- | --- | --- | --- |
+| One shard | 0.943 | | |
+| Four, with the averages (c299a07) | 0.938 | | |
+| Selected waiters only (6a715c6) | 0.885 | 0.967 | 0.951 |
+| The same, with offers only to idle shards | 0.941 | Not run | Not run |
+| Every queued waiter. Kept | 0.942 | 0.965 | 0.950 |
 
 ## Moving a home
 

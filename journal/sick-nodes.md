@@ -46,6 +46,10 @@ A duplicate that starts while the agent is silent is taken for a replacement, wh
 then return and delete the last copy of a result. A cell that changes disks now stays a replica of an object without any copy, and so looks for it first.
 That does not help if the other copies are destroyed after the ledger has given this one up.
 
+One of 48,000 later seeds drained the cell meanwhile, which ended its replica. Keeping that would block the drain for good. So a cell that registers its third or a later disk becomes
+a replica of every object without a copy before it gets a schedule, and stays one for 30 s. Three other seeds replaced the disk of a move's receiver without a gap in its
+heartbeats. Its receipts were refused until the move timed out, 100 s later. Such a move is now aborted at once.
+
 The simulator had the same rule for the sensor, with a worse effect: the displaced agent kept its lease but got no new readings. It now keeps the first process.
 
 ## A majority of wrong clocks
@@ -69,3 +73,14 @@ with the same wall clock takes the greatest age. A server whose clock is wrong a
 
 The same cause had an opposite effect. A server whose clock had been wrong alone for 15 s followed it as soon as a majority made the same error, and could then
 lead with that time. Its delay now starts only when a majority no longer contradicts it.
+
+## An outage that all cells share
+
+In the audit, 13 s without any sensor or backplane quarantined the 3 busiest of 18 healthy cells, just as those returned. Requiring that another pair of cells has succeeded meanwhile
+would never judge a cell on an idle fleet. A series of failures now ends when its cell leaves service, and starts again while most cells fail to receive from several peers.
+Our first version counted a receiver with one failing peer, and so took one corrupt sender for an outage; the simulation caught that.
+
+## A disk that was full for a time
+
+A program met a full disk, and reported the error two minutes later, when nothing showed a fault of the cell. Ending every program at a shortage would discard the work of those
+that write nothing, or that handle the error. So a failure after a shortage gets the free restarts of a suspected fault. A program that ignores a failed write still has a wrong result, as on any host.

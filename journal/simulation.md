@@ -110,6 +110,8 @@ Checks of safety and of eventual liveness also cannot see a system that is needl
 | With its fix, `40183ff` | 105,000 | 105,000 | 35,000 | None |
 | `c4cc617`, other seeds | 100,200 | 100,200 | 25,200 | None |
 | `68130d2`, other seeds again | 105,000 | 105,000 | 35,000 | None |
+| `6a715c6` | 100,000 | 40,000 | 20,000 | None |
+| `be71038` | 50,000 | 30,000 | 30,000 | None |
 
 The first 20,160 log seeds of the second row had passed. In the failing one, the removal of one voter of four committed, and the leader's disk was rolled back before two followers had
 heard of the commit. They still counted four voters. The removed replica had the longest log, so they yielded to it, and it never campaigned. A scripted test shows that no rollback is needed:

@@ -34,17 +34,41 @@ The four jobs resumed on that machine 2 s later and found their states intact. T
 We suspected that `ReadLogs` loses the epochs after a lost one. It does not, on a local cluster with the same sequence (`testLogsAfterPowerLoss`).
 That test found two other faults, both fixed: a dropped restored file hid an earlier epoch, and an epoch with no file left was not named as missing.
 
+Three later pairs of runs, from a machine of 8 cores to one of 8 and three of 4, took 13.1, 10.5 and 8.5 s against 15.4, 14.7 and 15.3 s in 0.1.0. Plain TCP took 8.0 s with 32 connections that
+draw from one queue, and on the same machines earlier 16 to 19 s with 16 connections and equal shares. So the target of 1.1 times is met against the second, and against the first in one run of three.
+A trace showed the source's cores idle for the last 2.5 s, while the slowest receiver got its jobs. A job goes to one cell, and the planner does not know which paths are slow.
+
 In the first table, the load differed too much between those runs to give the order's own gain.
 
 The scaled warning on real processes is 2 s long, and has not shown this gain. At a load near 120 it saved 5% to 25% of the jobs, and at 200 both builds saved
 3% to 18%. Its first timeline did show a fault: scaled states count as small, so all of a cell's jobs had the same two partners, which could not run them.
 Jobs that take recovery points now get partners of their own.
 
-A cold evacuation of 60 jobs of 100 MB at 10 Gb/s, in memory, has run only on that busy machine. It took 1.70, 2.12 and 2.49 times the wire time at loads of
-60 to 115, and did not end within 2.5 times at 225. In two runs of 0.1.0, at 117 and 280, 41 and 13 jobs had left by then. So 1.2 times is not shown.
-
 The one-cell chain broke an assumption: replicas were not added during a move, since its chain sufficed. The simulation found a job that exited during such a move
 and could never commit its result.
+
+## The warning on real processes
+
+On whole platforms with time divided by 100, the first runs saved 30% to 67% of the jobs, and the failing cell used 53% to 83% of its link. Their timelines showed two faults.
+
+- A backplane knows no priorities. A move to another platform got one share among that platform's periodic copies. The evaluator had assumed priorities there, and so had shown 96% to 100%.
+- In a full fleet, few partners had the power to start their jobs, which were then sent whole to other cells.
+
+The corrected evaluator, with six warnings on 32 cells, on two seeds:
+
+| The receiver's platform yields | A job may wait on its partner | Jobs that lose nothing | Link use of a cell that does not empty |
+| --- | --- | --- | --- |
+| No | No | 0.79, 0.84 | 0.95, 0.85 |
+| Yes | No | 0.79, 0.88 | 1.00 |
+| No | Yes | 0.95, 0.96 | 0.63, 0.47 |
+| **Yes** | **Yes** | 1.00, 1.00 | Every cell empties |
+| Yes | For half as long | 0.97, 0.98 | 1.00 |
+
+The wait costs no goodput that these runs can show, since other jobs use the power. Saving to the partner and deferring the job was not built: its restore elsewhere would cross the same backplane.
+
+On real processes the cell sends at 96% to 99% of the link for most of an evacuation. The mean is lower, because of two times that do not scale. The periodic copies drain for 0.2 s at the start,
+and a receiver on which a job has just started takes nothing until its heat has decayed, for up to 1.2 s of the 7 to 12 s. At true sizes both are a fiftieth of that.
+So on seeds 301 to 303 every job was saved, but the mean use of the link was 0.89, 0.90 and 0.94, of which the first misses 90%. The evaluator gives 0.98 at true sizes.
 
 ## Pauses
 
@@ -59,7 +83,21 @@ A pause is the time to read each changed file, plus the time to write and send i
 One core reads and checks 2.8 GB/s with BLAKE3, 3.0 with GMAC, 8.6 to 11 with XXH3, and 6.0 with XXH3 and a CRC. XXH3 alone was rejected: a pair of changes
 that cancel in one lane, such as a transfer between two counters, collides with a probability near 2^-32, and a collision would be silent.
 
-Reflink snapshots were not built. They would end the pause after a clone, and a comparison of extents would avoid the read, which matters once a changed file
-exceeds the page cache. But ext4 has none, and the passes above work on every file system.
+### Reflink snapshots
 
-The move of 20 GB took 72.5 s, and 84.3 s in 0.1.0, for 16 s of wire time. Both cells shared one disk, which wrote 60 GB and read 40 GB back.
+A clone could end the pause of a checkpoint before the file is read. We timed `FICLONE` on a file of 4 GiB, on XFS over a loop device with direct I/O, in two runs. Each row follows
+the previous one, and the last clone is kept, as it would be to compare extents. Eight threads read the cached file in 0.4 to 1.0 s, which is what a pause costs without clones.
+
+| Rewritten since the last clone | Extents | Clone, s | The job's writes and sync, s | The same without a clone |
+| --- | --- | --- | --- | --- |
+| 1% in blocks of 64 KiB, synced | 1,300 | 0.03 | 0.10 | 0.03 |
+| 1% more, not synced | 2,500 | 0.14 to 0.16 | | |
+| 10%, twice, synced | 22,000 | 0.45 to 0.48 | 1.1 | |
+| 1% in pages of 4 KiB, synced | 42,000 | 1.0 to 1.1 | 1.8 | 0.25 to 0.27 |
+| 1% more, not synced | 61,000 | 3.3 | | |
+
+They are not used. A clone takes 23 µs an extent, and each checkpoint adds extents, so it loses to the read after a few checkpoints of a database. The job's writes take three to seven times as long.
+And a clone has no cached pages, so reading it took 1.5 to 2.5 s, which a move would spend inside its pause.
+
+Between two machines, 20 GB moved in 143 and 148 s, at the rate of their network, with pauses of 1.2 and 1.3 s. Their disks could not hold both the job's directory and its copy, so the directory
+was in tmpfs. On one machine the move took 72.5 s, and 84.3 s in 0.1.0, for 16 s of wire time. Both cells shared one disk, which wrote 60 GB and read 40 GB back.

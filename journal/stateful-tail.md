@@ -24,6 +24,7 @@ copies. A real fleet has its own. `umbra scenario run --fleet-dir` now puts the 
 While the planner had a backlog, a command that arrived during a tick waited for the rest of it, for the next tick, and for a third before its commit was noticed.
 The loop now leaves out the second when only a few commands wait. All the runs on 32 cores include this, so it has no figure of its own.
 
-## Not shown
+## The full wave
 
-The full 150 s has not run on idle cores with separate disks, nor beside `8aa8782`. The short wave has larger and so fewer running jobs, and stays within 25 ms even on one disk.
+With three servers, the fleet and the load on five machines, the worst 10 s of 150 s had a p99 of 18.0, 14.8 and 14.6 ms. Alternating with those, `8aa8782` had 14.3, 17.4 and 18.6 ms.
+So the tail came from the shared disk and cores, and no change of ours removed it. Two earlier runs on five other machines had 23.8 and 23.5 ms; an unloaded call's p99 was 14 ms there.

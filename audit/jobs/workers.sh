@@ -3,12 +3,13 @@
 set -eu
 compute_digest() { printf %s "$1" | sha256sum | cut -c-64; }
 
-# Keeps its progress in memory, in a pipe and in TMPDIR, and appends to an open file.
+# Keeps its progress in memory, in a pipe and in TMPDIR, and appends to an open file. Worker a logs when it ran.
 run_process_worker() {
   digest=$1
   for step in $(seq "$STEP_COUNT"); do
     digest=$(compute_digest "$digest")
     echo "$step $digest" | tee -a "${TMPDIR:-/tmp}/scratch-$1"
+    [ "$1" != a ] || date '+ran %s.%N' >&3
     sleep "$STEP_SECONDS"
   done | while read -r line; do echo "$line"; done >>"worker-$1"
   cat "${TMPDIR:-/tmp}/scratch-$1" >>"worker-$1"
@@ -31,11 +32,17 @@ run_explicit_worker() {
   compute_digest "$1$(cat "worker-$1")" >>"worker-$1"
 }
 
+# Fails if a worker does, as on a full disk. A wait without an argument would not.
 run_workers() {
-  for name in a b c; do "run_${PROGRAM}_worker" "$name" & done
-  wait
+  process_ids=
+  for name in a b c; do
+    "run_${PROGRAM}_worker" "$name" &
+    process_ids="$process_ids $!"
+  done
+  for process_id in $process_ids; do wait "$process_id"; done
 }
 
+exec 3>&1
 echo "started in epoch ${UMBRA_EPOCH:-0}"
 if [ "$PROGRAM" = explicit ]; then
   [ -e step ] || echo 0 >step

@@ -199,7 +199,8 @@ func submitOnStream(ctx context.Context, cluster *client.Client, batch *umbrav1.
 		}
 		for _, result := range response.Results {
 			index := resultCount / copyCount
-			if resultCount++; batch.Unordered {
+			resultCount++
+			if batch.Unordered {
 				index = int(result.RequestIndex) / copyCount
 			}
 			if results[index].GetTask() == nil {

@@ -102,7 +102,8 @@ func (l *ledger) decideBatch(ctx context.Context, batch []pendingRequest) {
 	var operations []clientv3.Op
 	for index, request := range batch {
 		answer := load.Answer{Request: request.Request, Outcome: "OUTCOME_DEFERRED"}
-		if answer.IsReserved = request.cell.reserve(now, request.Request); answer.IsReserved {
+		answer.IsReserved = request.cell.reserve(now, request.Request)
+		if answer.IsReserved {
 			answer.Outcome = "OUTCOME_ACCEPTED"
 		}
 		answers[index] = answer

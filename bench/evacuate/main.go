@@ -24,13 +24,15 @@ const (
 	sourceCell   = "p0-c0"
 	tenant       = "evacuation"
 	pollInterval = 50 * time.Millisecond
+	// logGrowthBytes is what a log appends in four minutes.
+	logGrowthBytes = 100e6
 )
 
 var (
 	configPath = flag.String("config", "cluster.json", "client configuration `file` with an operator token and a simulator")
 	jobCount   = flag.Int("jobs", 40, "number of programs")
 	stateBytes = flag.Int64("bytes", 135e6, "state of each program")
-	kinds      = flag.String("kinds", "array,tiles,log,database", "kinds of state, in rotation")
+	kinds      = flag.String("kinds", "array,tiles,log,database", "kinds of state, in rotation; memory is a program in process mode")
 	interval   = flag.Duration("checkpoint-interval", 10*time.Hour, "interval that the tasks request")
 	delay      = flag.Duration("delay", 5*time.Second, "time from the last program's start to the degradation")
 	checkDelay = flag.Duration("check-delay", 20*time.Second, "time that a moved program runs before it checks its state")
@@ -93,14 +95,22 @@ func submitPrograms(ctx context.Context, cluster *client.Client) (ids []string) 
 	for index := range *jobCount {
 		kind := kindNames[index%len(kindNames)]
 		ids = append(ids, fmt.Sprintf("%s-%d", kind, index))
-		getValue(cluster.Submit(ctx, ids[index], &umbrav1.TaskSpec{
+		spec := &umbrav1.TaskSpec{
 			PowerWatts: watts, Duration: durationpb.New(time.Hour), Deadline: timestamppb.New(time.Now().Add(5 * time.Hour)),
 			StateBytes: *stateBytes + min(*stateBytes/4, 100e6), MemoryBytes: 200e6, CheckpointInterval: durationpb.New(*interval), Cells: []string{sourceCell},
 			Driver: &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{
 				Command: []string{"/usr/bin/python3", "-c", program, kind, fmt.Sprint(*stateBytes), fmt.Sprint(checkDelay.Seconds())},
 				Env:     map[string]string{"UMBRA_CHECKPOINTS": "automatic"},
 			}},
-		}))
+		}
+		switch kind {
+		case "log":
+			spec.StateBytes = *stateBytes + logGrowthBytes
+		case "memory":
+			spec.StateBytes, spec.MemoryBytes = 1e6, spec.MemoryBytes+*stateBytes
+			spec.CheckpointMode, spec.GetExec().Env = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, nil
+		}
+		getValue(cluster.Submit(ctx, ids[index], spec))
 	}
 	return ids
 }

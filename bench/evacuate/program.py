@@ -9,6 +9,7 @@ import os
 import random
 import sqlite3
 import struct
+import subprocess
 import sys
 import time
 import zlib
@@ -18,16 +19,24 @@ BLOCK_BYTES = 1 << 16
 NOISE = os.urandom(1 << 24)
 
 
+def seal(content):
+    """Return content, followed by its CRC."""
+    return content + struct.pack("<I", zlib.crc32(content))
+
+
+def is_sealed(block):
+    return zlib.crc32(block) == 0x2144DF1C
+
+
 def make_block():
     """Return a distinct, incompressible block that ends in its CRC."""
     offset = random.randrange(len(NOISE) - BLOCK_BYTES)
-    content = os.urandom(8) + NOISE[offset : offset + BLOCK_BYTES - 12]
-    return content + struct.pack("<I", zlib.crc32(content))
+    return seal(os.urandom(8) + NOISE[offset : offset + BLOCK_BYTES - 12])
 
 
 def is_intact(path):
     with open(path, "rb") as file:
-        return all(zlib.crc32(block) == 0x2144DF1C for block in iter(lambda: file.read(BLOCK_BYTES), b""))
+        return all(is_sealed(block) for block in iter(lambda: file.read(BLOCK_BYTES), b""))
 
 
 def make_line():
@@ -116,7 +125,28 @@ class Database:
         return totals == (self.count, 0) and self.database.execute("pragma quick_check").fetchone() == ("ok",)
 
 
-state = {"array": Array, "tiles": Tiles, "log": Log, "database": Database}[KIND]()
+class Memory:
+    """Blocks in memory, which are overwritten at random. The program saves nothing, so it needs process mode."""
+
+    count = BYTES // BLOCK_BYTES
+
+    def fill(self):
+        self.blocks = memoryview(bytearray(self.count * BLOCK_BYTES))
+        for index in range(self.count):
+            self.write(index)
+
+    def write(self, index):
+        # No two pages are equal, since an image stores each distinct page once.
+        self.blocks[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES] = seal(random.randbytes(BLOCK_BYTES - 4))
+
+    def step(self):
+        self.write(random.randrange(self.count))
+
+    def check(self):
+        return all(is_sealed(self.blocks[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES]) for index in range(self.count))
+
+
+state = {"array": Array, "tiles": Tiles, "log": Log, "database": Database, "memory": Memory}[KIND]()
 clock = os.open("clock", os.O_RDWR | os.O_CREAT)
 saved_time = os.read(clock, 8)
 if os.environ["UMBRA_EPOCH"] == "1":
@@ -131,6 +161,9 @@ while stepped_at < check_at:
     if stepped_at - previous > 0.1:
         print("gap", previous, stepped_at - previous, flush=True)
     os.pwrite(clock, struct.pack("d", stepped_at), 0)
+    if KIND == "memory" and stepped_at - previous > 0.1 and check_at == float("inf"):
+        if subprocess.check_output(["umbra", "job", "epoch"]).strip() != b"1":
+            check_at = stepped_at + CHECK_DELAY
     state.step()
     time.sleep(0.05)
 sys.exit(0 if state.check() else "the state is damaged")

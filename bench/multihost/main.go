@@ -23,12 +23,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
-const cellsPerPlatform = 16
-
 type options struct {
 	provision.Options
 	outputDirectory, serverAddresses, simulatorAddress string
-	platformCount, agentCount                          int
+	platformCount, cellsPerPlatform, agentCount        int
 }
 
 func main() {
@@ -38,7 +36,8 @@ func main() {
 	flag.StringVar(&o.simulatorAddress, "simulator", "", "`address` of the simulator")
 	flag.IntVar(&o.ShardCount, "shards", 1, "number of shards")
 	flag.IntVar(&o.ReplicaCount, "replicas", 3, "replicas of each shard")
-	flag.IntVar(&o.platformCount, "platforms", 250, "number of platforms of 16 cells")
+	flag.IntVar(&o.platformCount, "platforms", 250, "number of platforms")
+	flag.IntVar(&o.cellsPerPlatform, "cells-per-platform", 16, "number of cells on each platform")
 	flag.IntVar(&o.agentCount, "agents", 4, "number of agent processes; a multiple of the shards gives each process one shard")
 	flag.Parse()
 	if err := writeCluster(o); err != nil {
@@ -64,7 +63,7 @@ func writeCluster(o options) error {
 	cells := make([][]string, o.agentCount)
 	for index := range o.platformCount {
 		o.Platforms = append(o.Platforms, scenario.FormatPlatformName(index))
-		for cellIndex := range cellsPerPlatform {
+		for cellIndex := range o.cellsPerPlatform {
 			cells[index%o.agentCount] = append(cells[index%o.agentCount], fmt.Sprintf("%s-c%d", o.Platforms[index], cellIndex))
 		}
 	}

@@ -16,14 +16,8 @@ import (
 )
 
 func newArtifactCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "artifact",
-		Short:   "Upload and manage the files that tasks use as inputs",
-		Example: "  umbra artifact upload scene.png",
-	}
-	addClientFlags(command)
-	addTenantFlag(command)
-	return command
+	return addTenantFlag(newClientGroup("artifact", "Upload and manage the files that tasks use as inputs", "  umbra artifact upload scene.png",
+		newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()))
 }
 
 func newArtifactUploadCommand() *cobra.Command {
@@ -38,10 +32,7 @@ func newArtifactUploadCommand() *cobra.Command {
 			onProgress, eraseProgress := startTransferProgress(command)
 			artifact, err := uploadPath(command.Context(), cluster, arguments[0], name, isArchive, onProgress)
 			eraseProgress()
-			if err != nil {
-				return err
-			}
-			return printArtifact(command, artifact)
+			return printArtifact(command, artifact, err)
 		}),
 	}
 	command.Flags().StringVar(&name, "name", "", "name of the artifact (default: the last element of the path)")
@@ -86,10 +77,7 @@ func newArtifactDownloadCommand() *cobra.Command {
 			onProgress, eraseProgress := startTransferProgress(command)
 			artifact, err := cluster.DownloadArtifact(command.Context(), cluster.tenant, arguments[0], cmp.Or(outputPath, path.Base(arguments[0])), onProgress)
 			eraseProgress()
-			if err != nil {
-				return err
-			}
-			return printArtifact(command, artifact)
+			return printArtifact(command, artifact, err)
 		}),
 	}
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "`file` to write (default: the artifact's name)")
@@ -105,10 +93,7 @@ func newArtifactGetCommand() *cobra.Command {
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := umbrav1.NewArtifactServiceClient(cluster).GetArtifact(command.Context(),
 				&umbrav1.GetArtifactRequest{Tenant: cluster.tenant, Name: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printArtifact(command, response.Artifact)
+			return printArtifact(command, response.GetArtifact(), err)
 		}),
 	}
 }
@@ -137,10 +122,7 @@ func newArtifactDeleteCommand() *cobra.Command {
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := umbrav1.NewArtifactServiceClient(cluster).DeleteArtifact(command.Context(),
 				&umbrav1.DeleteArtifactRequest{Tenant: cluster.tenant, Name: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response, func(rows *table) { rows.addRow("Deleted " + arguments[0]) })
+			return printOutcome(command, response, err, "Deleted %s", arguments[0])
 		}),
 	}
 }
@@ -152,8 +134,8 @@ func formatArtifactState(artifact *umbrav1.Artifact) string {
 	return "UPLOADING"
 }
 
-func printArtifact(command *cobra.Command, artifact *umbrav1.Artifact) error {
-	return printResult(command, artifact, func(rows *table) {
+func printArtifact(command *cobra.Command, artifact *umbrav1.Artifact, err error) error {
+	return printResponse(command, artifact, err, func(rows *table) {
 		rows.addField("Name", artifact.Name)
 		rows.addField("State", formatArtifactState(artifact))
 		rows.addField("Size", units.FormatBytes(artifact.SizeBytes))

@@ -20,9 +20,8 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "backup", Short: "Back up, verify and restore the ledger", Example: "  umbra backup create ledger.backup"}
-	addClientFlags(command)
-	return command
+	return newClientGroup("backup", "Back up, verify and restore the ledger", "  umbra backup create ledger.backup",
+		newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupReportCommand(), newBackupFinishCommand())
 }
 
 func newBackupCreateCommand() *cobra.Command {
@@ -44,10 +43,8 @@ func newBackupCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(partial.CloseAtomicallyReplace(), durable.SyncDirectory(filepath.Dir(path))); err != nil {
-				return err
-			}
-			return printBackupSummaries(command, summaries)
+			err = errors.Join(partial.CloseAtomicallyReplace(), durable.SyncDirectory(filepath.Dir(path)))
+			return printBackupSummaries(command, summaries, err)
 		}),
 	}
 }
@@ -72,10 +69,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		Example: "  umbra backup verify ledger.backup",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summaries, err := verifyBackup(arguments[0])
-			if err != nil {
-				return err
-			}
-			return printBackupSummaries(command, summaries)
+			return printBackupSummaries(command, summaries, err)
 		},
 	}
 }
@@ -89,8 +83,8 @@ func verifyBackup(path string) ([]backup.ShardSummary, error) {
 	return file.Verify()
 }
 
-func printBackupSummaries(command *cobra.Command, summaries []backup.ShardSummary) error {
-	return printResult(command, map[string]any{"shards": summaries}, func(rows *table) {
+func printBackupSummaries(command *cobra.Command, summaries []backup.ShardSummary, err error) error {
+	return printResponse(command, map[string]any{"shards": summaries}, err, func(rows *table) {
 		rows.addRow("SHARD", "LAST CHANGE", "CELLS", "UNFINISHED TASKS")
 		for _, summary := range summaries {
 			rows.addRow(summary.Shard, summary.LastChange.Format(time.RFC3339), summary.CellCount, summary.UnfinishedTaskCount)
@@ -126,10 +120,7 @@ If a host is gone or has a new address, pass the same --servers on every server.
 		defer file.Close()
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
 		shards, otherServers, err := server.RestoreBackup(command.Context(), config, file, options)
-		if err != nil {
-			return err
-		}
-		return printResult(command, map[string]any{"restoredShards": shards, "otherRequiredServers": otherServers}, func(rows *table) {
+		return printResponse(command, map[string]any{"restoredShards": shards, "otherRequiredServers": otherServers}, err, func(rows *table) {
 			if len(shards) == 0 {
 				rows.addRow("This server is prepared, and will copy its shards from the others. Start it.")
 			} else {
@@ -149,10 +140,7 @@ func newBackupReportCommand() *cobra.Command {
 		Example: "  umbra backup report",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 			response, err := umbrav1.NewBackupServiceClient(cluster).GetRestore(command.Context(), &umbrav1.GetRestoreRequest{})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response, func(rows *table) { addRestoreRows(rows, response.Reports) })
+			return printResponse(command, response, err, func(rows *table) { addRestoreRows(rows, response.Reports) })
 		}),
 	}
 }
@@ -166,10 +154,7 @@ func newBackupFinishCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.Force, "force", false, "finish although some cells have sent no inventory")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 		response, err := umbrav1.NewBackupServiceClient(cluster).FinishRestore(command.Context(), request)
-		if err != nil {
-			return err
-		}
-		return printResult(command, response, func(rows *table) { addRestoreRows(rows, response.Reports) })
+		return printResponse(command, response, err, func(rows *table) { addRestoreRows(rows, response.Reports) })
 	})
 	return command
 }

@@ -78,6 +78,7 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.StringVar((*string)(&options.Protocol), "protocol", string(bench.ProtocolStream), "stream, unary or json")
 	flags.IntVar(&options.ConnectionCount, "connections", 4, "number of clients, each with its own connections and a stream for each shard")
 	flags.Var(newDurationValue(&options.RetryDelay), "retry-delay", "wait before a refused streamed request is sent again")
+	flags.Var(newDurationValue(&options.MaxWait), "max-wait", "shed the streamed requests that would wait longer than this")
 	flags.IntVar(&options.MaxOutstanding, "max-outstanding", load.DefaultMaxOutstanding, "skip due requests while this many have no answer")
 	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
 	flags.StringVar(&options.OwnTenant, "as-tenant", "", "submit everything with a new token of this `tenant`; requires --checked-rate 0")

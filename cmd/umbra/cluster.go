@@ -12,12 +12,15 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "cluster", Short: "Install and administer servers, shards, platforms and certificates",
-		Example: "  umbra cluster status\n  umbra cluster check-restart server-0 && systemctl restart umbra-server",
-	}
-	addClientFlags(command)
-	return command
+	return newClientGroup("cluster", "Install and administer servers, shards, platforms and certificates",
+		"  umbra cluster status\n  umbra cluster check-restart server-0 && systemctl restart umbra-server",
+		newClusterStatusCommand(), newCheckRestartCommand(), newTransferLeadershipCommand(),
+		newClusterInitCommand(), newJoinTokenCommand(), newJoinCommand(), newRotateAuthorityCommand(), newRevokeNodeCommand(), newRescueTokenCommand(), newSetAddressesCommand(),
+		newSetReplicasCommand(), newRemoveServerCommand(), newAddShardCommand(), newRebalanceCommand(), newRecoverCommand(),
+		newAddPlatformCommand(), newDrainPlatformCommand(), newRetirePlatformCommand(),
+		newPolicyCommand(), newAuditCommand(),
+		newAdmissionCommand("pause", "Start no new task; submissions wait, and started jobs continue", true),
+		newAdmissionCommand("resume", "Start waiting tasks again", false))
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -26,10 +29,7 @@ func newClusterStatusCommand() *cobra.Command {
 		Example: "  umbra cluster status --json",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 			status, err := cluster.Cluster.GetCluster(command.Context(), &umbrav1.GetClusterRequest{})
-			if err != nil {
-				return err
-			}
-			return printResult(command, status, func(rows *table) { addClusterRows(rows, status) })
+			return printResponse(command, status, err, func(rows *table) { addClusterRows(rows, status) })
 		}),
 	}
 }

@@ -39,10 +39,7 @@ start every server. Five servers tolerate a restart during a failure; three do n
 			options.Servers = append(options.Servers, provision.Server{Name: server.Name, Address: server.Address, ExtraHosts: *extraHosts})
 		}
 		configPath, err := provision.InitializeInDirectory(*outputDirectory, options)
-		if err != nil {
-			return err
-		}
-		return printResult(command, map[string]string{"config": configPath}, func(rows *table) {
+		return printResponse(command, map[string]string{"config": configPath}, err, func(rows *table) {
 			rows.addRow("Start each server on its host:")
 			for _, server := range options.Servers {
 				base := filepath.Join(*outputDirectory, server.Name)

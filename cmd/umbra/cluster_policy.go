@@ -85,10 +85,7 @@ func updatePolicy(command *cobra.Command, cluster *connection, update *umbrav1.P
 		}
 	}
 	response, err := cluster.Policy.GetPolicy(command.Context(), &umbrav1.GetPolicyRequest{})
-	if err != nil {
-		return err
-	}
-	return printResult(command, response, func(rows *table) { addPolicyRows(rows, response.Policy) })
+	return printResponse(command, response, err, func(rows *table) { addPolicyRows(rows, response.Policy) })
 }
 
 func addPolicyRows(rows *table, policy *umbrav1.Policy) {

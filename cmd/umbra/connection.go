@@ -20,22 +20,24 @@ import (
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.
 const developmentTenant = "example"
 
-// addClientFlags adds --config and --json to command and its subcommands.
-func addClientFlags(command *cobra.Command) {
-	command.PersistentFlags().String("config", "", "client configuration `file`, such as a cluster.json (default: $UMBRA_CONFIG)")
-	addJSONFlag(command)
+// newClientGroup is newGroup with --config and --json for every subcommand.
+func newClientGroup(name, summary, example string, subcommands ...*cobra.Command) *cobra.Command {
+	group := newGroup(name, summary, example, subcommands...)
+	group.PersistentFlags().String("config", "", "client configuration `file`, such as a cluster.json (default: $UMBRA_CONFIG)")
+	addJSONFlag(group)
+	return group
 }
 
-// addTenantFlag adds --tenant to command and its subcommands.
-func addTenantFlag(command *cobra.Command) {
+// addTenantFlag adds --tenant to command and its subcommands, and returns command.
+func addTenantFlag(command *cobra.Command) *cobra.Command {
 	command.PersistentFlags().String("tenant", "", "tenant to act for (default: $UMBRA_TENANT, or the token's tenant)")
+	return command
 }
 
 // connection is a client with the identity that a command acts under.
 type connection struct {
 	*client.Client
 	config *client.Config
-	token  string
 	// tenant belongs in the tenant field of requests. It is empty for "every tenant".
 	tenant   string
 	isTenant bool
@@ -109,7 +111,7 @@ func newConnection(config *client.Config, token, tenant string) (*connection, er
 		return nil, exitError{err, exitDenied}
 	}
 	opened, err := client.New(config, client.Options{Token: token})
-	return &connection{Client: opened, config: config, token: token, tenant: cmp.Or(tenant, claims.Tenant), isTenant: claims.Tenant != ""}, err
+	return &connection{Client: opened, config: config, tenant: cmp.Or(tenant, claims.Tenant), isTenant: claims.Tenant != ""}, err
 }
 
 // runConnected returns a RunE that passes run the result of connect, which is connectAsOperator or connectAsTenant.

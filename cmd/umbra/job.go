@@ -12,11 +12,8 @@ import (
 )
 
 func newJobCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "job",
-		Short:   "Take checkpoints and commit outputs from inside a running job",
-		Example: "  umbra job commit-output tile-7.png",
-	}
+	return newGroup("job", "Take checkpoints and commit outputs from inside a running job", "  umbra job commit-output tile-7.png",
+		newJobCheckpointCommand(), newJobCommitOutputCommand(), newJobEpochCommand())
 }
 
 func newJobCheckpointCommand() *cobra.Command {

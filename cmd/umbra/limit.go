@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,13 +12,8 @@ import (
 )
 
 func newLimitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "limit",
-		Short:   "Change the simulated power and heat limits",
-		Example: "  umbra limit set --target p0 --power-factor 0.65",
-	}
-	addClientFlags(command)
-	return command
+	return newClientGroup("limit", "Change the simulated power and heat limits", "  umbra limit set --target p0 --power-factor 0.65",
+		newLimitSetCommand())
 }
 
 func newLimitSetCommand() *cobra.Command {
@@ -53,12 +47,7 @@ func newLimitSetCommand() *cobra.Command {
 			request.HeatFactor = &heatFactor
 		}
 		response, err := umbrav1.NewSimulatorServiceClient(simulator).InjectLimit(command.Context(), &request)
-		if err != nil {
-			return err
-		}
-		return printResult(command, response, func(rows *table) {
-			rows.addRow(fmt.Sprintf("The limits of %s change from %s.", formatCount(int(response.CellCount), "cell"), formatTime(response.StartTime)))
-		})
+		return printOutcome(command, response, err, "The limits of %s change from %s.", formatCount(int(response.GetCellCount()), "cell"), formatTime(response.GetStartTime()))
 	})
 	return command
 }

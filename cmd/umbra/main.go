@@ -10,6 +10,8 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+
+	"github.com/spf13/cobra"
 )
 
 // runCommand executes the command line and returns the exit code.
@@ -38,9 +40,48 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	return exitCode
 }
 
+// version is the latest release in CHANGELOG.md.
+const version = "0.2.0"
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	exitCode := runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 	stop()
 	os.Exit(exitCode)
+}
+
+// newRootCommand returns the tree of every command.
+func newRootCommand(stdout io.Writer) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "umbra",
+		Short:         "Schedule jobs on orbiting platforms within their power and heat limits",
+		Example:       "  umbra demo",
+		Version:       version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(stdout)
+	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
+	addSection(root, "For tenants and approvers:", newTaskCommand(), newArtifactCommand(), newJobCommand())
+	addSection(root, "For operators:", newCellCommand(), newLimitCommand(), newTenantCommand(), newTokenCommand(), newBackupCommand(), newClusterCommand())
+	addSection(root, "Processes:", newServerCommand(), newAgentCommand(), newSimulatorCommand())
+	addSection(root, "Development and evaluation:", newDemoCommand(), newDevCommand(), newBenchCommand(), newScenarioCommand())
+	addCompletionCommand(root)
+	return root
+}
+
+// addSection adds commands that the help lists under title.
+func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newGroup returns a command that only has subcommands.
+func newGroup(name, summary, example string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Example: example}
+	group.AddCommand(subcommands...)
+	return group
 }

@@ -113,10 +113,15 @@ func formatCount(count int, noun string) string {
 	return strconv.Itoa(count) + " " + noun + "s"
 }
 
-// printOutcome returns err if it is not nil, and otherwise prints response as JSON or as one formatted line.
-func printOutcome(command *cobra.Command, response proto.Message, err error, format string, arguments ...any) error {
+// printResponse returns err if it is not nil, and otherwise calls printResult.
+func printResponse(command *cobra.Command, response any, err error, addRows func(*table)) error {
 	if err != nil {
 		return err
 	}
-	return printResult(command, response, func(rows *table) { rows.addRow(fmt.Sprintf(format, arguments...)) })
+	return printResult(command, response, addRows)
+}
+
+// printOutcome returns err if it is not nil, and otherwise prints response as JSON or as one formatted line.
+func printOutcome(command *cobra.Command, response proto.Message, err error, format string, arguments ...any) error {
+	return printResponse(command, response, err, func(rows *table) { rows.addRow(fmt.Sprintf(format, arguments...)) })
 }

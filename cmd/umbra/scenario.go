@@ -12,12 +12,10 @@ import (
 )
 
 func newScenarioCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "scenario",
-		Short: "Generate, import, run and check workloads with limit changes and faults",
-		Example: `  umbra scenario generate wave --output wave.jsonl.gz
-  umbra scenario run wave.jsonl.gz --output results`,
-	}
+	return newGroup("scenario", "Generate, import, run and check workloads with limit changes and faults",
+		"  umbra scenario generate wave --output wave.jsonl.gz\n  umbra scenario run wave.jsonl.gz --output results",
+		newScenarioGenerateCommand(),
+		newScenarioImportCommand(), newScenarioBoundCommand(), newScenarioEvaluateCommand(), newScenarioRunCommand(), newScenarioCheckCommand())
 }
 
 func newScenarioBoundCommand() *cobra.Command {
@@ -36,10 +34,7 @@ func newScenarioBoundCommand() *cobra.Command {
 				return printJSON(command.OutOrStdout(), problem)
 			}
 			bound, err := scenario.ComputeBound(arguments[0])
-			if err != nil {
-				return err
-			}
-			return printResult(command, bound, func(rows *table) {
+			return printResponse(command, bound, err, func(rows *table) {
 				rows.addRow("", "WATT-SECONDS", "OF BUDGET")
 				addRow := func(label string, wattSeconds float64) {
 					rows.addRow(label, units.FormatNumber(wattSeconds, 0), fmt.Sprintf("%.3f", wattSeconds/max(1, bound.Budget)))

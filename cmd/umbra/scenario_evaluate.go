@@ -35,11 +35,8 @@ is started, and the only faults that count are those that kill or wipe cells.`,
 				}
 				defer stopProfile()
 			}
-			report, err := evaluator.Evaluate(arguments[0], options)
-			if err != nil {
-				return err
-			}
-			return printResult(command, report, func(rows *table) { addEvaluationRows(rows, report) })
+			report, err := evaluator.Evaluate(command.Context(), arguments[0], options)
+			return printResponse(command, report, err, func(rows *table) { addEvaluationRows(rows, report) })
 		},
 	}
 	command.Flags().DurationVar(&options.Delay, "delay", evaluator.DefaultDelay, "median delay of a message between the leader and an agent")

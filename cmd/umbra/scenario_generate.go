@@ -7,18 +7,20 @@ import (
 )
 
 func newScenarioGenerateCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "generate",
-		Short:   "Write a synthetic scenario; the same flags give the same file",
-		Example: "  umbra scenario generate wave --seed 7 --output wave.jsonl.gz",
-	}
+	return newGroup("generate", "Write a synthetic scenario; the same flags give the same file",
+		"  umbra scenario generate wave --seed 7 --output wave.jsonl.gz",
+		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
+		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
+		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
+		newOverloadCommand(), newCutCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
+}
+
+func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, Example: "  umbra scenario generate " + name + " " + exampleFlags}
 }
 
 func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
-		Example: "  umbra scenario generate " + name + " --platforms 4 --seed 7 --output " + name + ".jsonl.gz",
-	}
+	command := newGeneratorCommand(name, summary, "--platforms 4 --seed 7 --output "+name+".jsonl.gz")
 	defaultCellCount, flags := options.Fleet.CountCells(), command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
 	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
@@ -47,10 +49,7 @@ func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.C
 }
 
 func newOverloadCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "overload", Short: "Long jobs fill the fleet, limits ramp down, and a backlog grows", Args: cobra.NoArgs,
-		Example: "  umbra scenario generate overload --platforms 400 --rate 4000 --output overload.jsonl.gz",
-	}
+	command := newGeneratorCommand("overload", "Long jobs fill the fleet, limits ramp down, and a backlog grows", "--platforms 400 --rate 4000 --output overload.jsonl.gz")
 	options, flags := scenario.NewOverloadOptions(), command.Flags()
 	defaultCellCount := options.Fleet.CountCells()
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
@@ -69,10 +68,7 @@ func newOverloadCommand() *cobra.Command {
 }
 
 func newCutCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "cut", Short: "Full cells, and a power cut without notice on every platform at once", Args: cobra.NoArgs,
-		Example: "  umbra scenario generate cut --kill-leader --output cut.jsonl.gz",
-	}
+	command := newGeneratorCommand("cut", "Full cells, and a power cut without notice on every platform at once", "--kill-leader --output cut.jsonl.gz")
 	options, flags := scenario.NewCutOptions(), command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
 	flags.IntVar(&options.JobsPerCell, "jobs-per-cell", options.JobsPerCell, "number of jobs that fill a cell")
@@ -85,10 +81,7 @@ func newCutCommand() *cobra.Command {
 }
 
 func newEvacuationCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "evacuation", Short: "A cell with stateful jobs degrades and then fails", Args: cobra.NoArgs,
-		Example: "  umbra scenario generate evacuation --warm --output evacuation.jsonl",
-	}
+	command := newGeneratorCommand("evacuation", "A cell with stateful jobs degrades and then fails", "--warm --output evacuation.jsonl")
 	options, flags := scenario.NewEvacuationOptions(), command.Flags()
 	flags.IntVar(&options.JobCount, "jobs", options.JobCount, "number of jobs on the cell")
 	flags.Var(newBytesValue(&options.StateBytes), "state", "state of each job")
@@ -101,10 +94,7 @@ func newEvacuationCommand() *cobra.Command {
 }
 
 func newBacklogCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "backlog", Short: "Tasks are deferred for lack of power until a window opens", Args: cobra.NoArgs,
-		Example: "  umbra scenario generate backlog --forecast --kill-leader --output backlog.jsonl.gz",
-	}
+	command := newGeneratorCommand("backlog", "Tasks are deferred for lack of power until a window opens", "--forecast --kill-leader --output backlog.jsonl.gz")
 	options, flags := scenario.NewBacklogOptions(), command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
 	flags.IntVar(&options.TaskCount, "tasks", options.TaskCount, "size of the backlog")
@@ -113,5 +103,27 @@ func newBacklogCommand() *cobra.Command {
 	flags.BoolVar(&options.Forecast, "forecast", false, "announce the opening from the start")
 	flags.BoolVar(&options.KillLeader, "kill-leader", false, "crash the leader just before the opening")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateBacklog(options) })
+	return command
+}
+
+func newFailuresCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "failures", Short: "Long jobs with large states, on cells that fail", Args: cobra.NoArgs,
+		Long: `Long jobs with large states, on cells that fail. Every flag is at the true scale,
+which suits "scenario evaluate". The two divisors shrink the file for "scenario run".`,
+		Example: `  umbra scenario generate failures --failure warn --output warn.jsonl
+  umbra scenario generate failures --platforms 2 --failures 6 --time-divisor 50 --byte-divisor 10000 --output scaled.jsonl`,
+	}
+	options, flags := scenario.NewFailureOptions(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.IntVar(&options.JobsPerCell, "jobs-per-cell", options.JobsPerCell, "mean number of jobs on a cell")
+	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
+	flags.IntVar(&options.FailureCount, "failures", options.FailureCount, "number of failures")
+	flags.StringSliceVar(&options.Kinds, "failure", options.Kinds, "kinds of failure, taken in turn: destroy, reset, platform, or warn for ten minutes of warning")
+	flags.Var(newSecondsValue(&options.CheckpointIntervalSeconds), "checkpoint-interval", "interval that each job requests (default: chosen by the scheduler, or 10m with --time-divisor)")
+	flags.Var(newSecondsValue(&options.Fleet.PlatformLossMTBFSeconds), "platform-loss-mtbf", "mean time to the loss of a platform that the operator states (default: the cluster's)")
+	flags.Float64Var(&options.TimeScale, "time-divisor", options.TimeScale, "divide every time by this")
+	flags.Float64Var(&options.ByteScale, "byte-divisor", options.ByteScale, "divide every size by this")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateFailures(options) })
 	return command
 }

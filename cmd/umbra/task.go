@@ -9,15 +9,13 @@ import (
 )
 
 func newTaskCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "task",
-		Short: "Submit, inspect, cancel and approve tasks",
-		Example: `  umbra task submit --id hello --power 120W --duration 10s --deadline 1h --wait -- echo hello
-  umbra task get hello`,
-	}
-	addClientFlags(command)
-	addTenantFlag(command)
-	return command
+	return addTenantFlag(newClientGroup("task", "Submit, inspect, cancel and approve tasks",
+		"  umbra task submit --id hello --power 120W --duration 10s --deadline 1h --wait -- echo hello\n  umbra task get hello",
+		newTaskSubmitCommand(), newTaskPlanCommand(), newTaskGetCommand(), newTaskExplainCommand(), newTaskHistoryCommand(),
+		newTaskListCommand(), newTaskWatchCommand(), newTaskWaitCommand(), newTaskCancelCommand(),
+		newTaskUpdateCommand(), newTaskRequeueCommand(), newTaskLogsCommand(), newTaskOutputsCommand(),
+		newTaskApprovalCommand("approve", "Approve tasks, which are then decided afresh", true),
+		newTaskApprovalCommand("deny", "Deny tasks that need approval", false)))
 }
 
 func newTaskGetCommand() *cobra.Command {
@@ -29,10 +27,7 @@ func newTaskGetCommand() *cobra.Command {
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := cluster.Tasks.GetTask(command.Context(), &umbrav1.GetTaskRequest{Tenant: cluster.tenant, RequestId: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response.Task, func(rows *table) { addTaskDetails(rows, response.Task, time.Now()) })
+			return printResponse(command, response.GetTask(), err, func(rows *table) { addTaskDetails(rows, response.Task, time.Now()) })
 		}),
 	}
 }
@@ -46,10 +41,7 @@ func newTaskExplainCommand() *cobra.Command {
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := cluster.Tasks.ExplainTask(command.Context(), &umbrav1.ExplainTaskRequest{Tenant: cluster.tenant, RequestId: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response, func(rows *table) {
+			return printResponse(command, response, err, func(rows *table) {
 				task, outlook := response.Task, response.Outlook
 				now := time.Now()
 				if outlook == nil {
@@ -75,10 +67,7 @@ func newTaskHistoryCommand() *cobra.Command {
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := cluster.Tasks.ListDecisions(command.Context(), &umbrav1.ListDecisionsRequest{Tenant: cluster.tenant, RequestId: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response, func(rows *table) {
+			return printResponse(command, response, err, func(rows *table) {
 				rows.addRow("VERSION", "DECIDED", "OUTCOME", "CELL", "START", "CODE", "REASON")
 				for _, decision := range response.Decisions {
 					rows.addRow(decision.Version, formatTime(decision.DecidedAt), formatEnum(decision.Outcome), decision.Cell,

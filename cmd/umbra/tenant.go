@@ -13,12 +13,9 @@ import (
 )
 
 func newTenantCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "tenant", Short: "Create tenants, set their quotas and export their usage",
-		Example: "  umbra tenant create korin-survey\n  umbra tenant list --csv > usage.csv",
-	}
-	addClientFlags(command)
-	return command
+	return newClientGroup("tenant", "Create tenants, set their quotas and export their usage",
+		"  umbra tenant create korin-survey\n  umbra tenant list --csv > usage.csv",
+		newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand())
 }
 
 func newTenantCreateCommand() *cobra.Command {
@@ -51,10 +48,7 @@ func newTenantGetCommand() *cobra.Command {
 
 func printTenant(command *cobra.Command, cluster *connection, name string) error {
 	tenant, err := cluster.Tenants.GetTenant(command.Context(), &umbrav1.GetTenantRequest{Tenant: name})
-	if err != nil {
-		return err
-	}
-	return printResult(command, tenant, func(rows *table) {
+	return printResponse(command, tenant, err, func(rows *table) {
 		usage, quota := tenant.Usage, tenant.Quota
 		rows.addField("Tenant", tenant.Tenant)
 		rows.addField("Finished tasks", fmt.Sprintf("%d succeeded, %d failed, %d cancelled, %d rejected",
@@ -137,9 +131,9 @@ func newTenantSetQuotaCommand() *cobra.Command {
 	flags.Var(newWattsValue(&quota.CriticalPowerWatts), "critical-power", "power of its critical jobs")
 	flags.Var(parsedValue[float64]{&quota.ReservedEnergyWattHours, "energy", units.ParseWattHours, units.FormatWattHours}, "reserved-energy", "energy that its reservations cover")
 	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
-	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "storage of its checkpoints, results and artifacts")
+	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "total size of its artifacts")
 	flags.Int64Var(&quota.Weight, "weight", 0, "its share of contended capacity, relative to other tenants")
-	isDefault := flags.Bool("default", false, "change the default quota, which applies on each shard to every tenant")
+	isDefault := flags.Bool("default", false, "change the default quota, which gives each tenant the limits that its own quota lacks")
 	flagNames := slices.Sorted(maps.Keys(quotaFieldsByFlag))
 	command.MarkFlagsOneRequired(flagNames...)
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {

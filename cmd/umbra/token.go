@@ -12,12 +12,8 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "token", Short: "Create, list and revoke API tokens",
-		Example: "  umbra token create approver alice --lifetime 90d\n  umbra token list",
-	}
-	addClientFlags(command)
-	return command
+	return newClientGroup("token", "Create, list and revoke API tokens", "  umbra token create approver alice --lifetime 90d\n  umbra token list",
+		newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand(), newTokenRotateKeyCommand())
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -80,10 +76,7 @@ func newTokenShowCommand() *cobra.Command {
 		Example: "  UMBRA_TOKEN=$(cat leaked-token) umbra token show",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 			response, err := cluster.Tokens.GetIdentity(command.Context(), &umbrav1.GetIdentityRequest{})
-			if err != nil {
-				return err
-			}
-			return printResult(command, response.Info, func(rows *table) {
+			return printResponse(command, response.GetInfo(), err, func(rows *table) {
 				rows.addRow(tokenHeaders...)
 				rows.addRow(formatTokenRow(response.Info)...)
 			})

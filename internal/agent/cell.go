@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -40,6 +41,8 @@ type cell struct {
 	reportedHeat atomic.Int64
 	// corePower is the sensed draw of one busy core, or 0.
 	corePower atomic.Int64
+	// shortageCount counts the probes that have found the disk without free space.
+	shortageCount atomic.Int64
 	// timerAt and timerIndex are guarded by the timer queue's mutex.
 	timerAt    int64
 	timerIndex int
@@ -67,7 +70,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
 	c.store.Faults = a.Disk
-	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), c.getUnreservedBytes)
+	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), inputBudget{c})
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		OpenInput: c.inputCache.OpenForPeer,
 		Store:     c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
@@ -82,7 +85,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	}
 	c.core = core.NewCell(config, c)
 	// No instance outlives its agent, so the directories of the last process are garbage.
-	return c, errors.Join(err, checkpoint.RemoveTree(c.getJobsDirectory()), c.inputCache.Clear())
+	return c, errors.Join(err, filetree.Remove(c.getJobsDirectory()), c.inputCache.Clear())
 }
 
 func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }
@@ -216,11 +219,7 @@ func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
 	c.session.queueReport(number, report)
 }
 
-func (c *cell) SetPowerShare(taskID uint64, share float64) {
-	w := c.workspaces[taskID]
-	c.limitProgramCores(w, share)
-	w.instance.SetPowerShare(share)
-}
+func (c *cell) SetPowerShare(taskID uint64, share float64) { c.grantPower(c.workspaces[taskID], share) }
 
 func (c *cell) SetDraw(draw core.Draw) {
 	if draw.ReceiveRate != c.draw.ReceiveRate {

@@ -11,7 +11,7 @@ import (
 func TestDiskIsSuspectedOnlyIfStateCannotFit(t *testing.T) {
 	directory := t.TempDir()
 	for stateBytes, expected := range map[int64]bool{1: false, 1 << 60: true} {
-		w := &workspace{directory: directory, job: driver.Job{StateDirectory: directory, Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{StateBytes: stateBytes}}}}
+		w := &workspace{cell: &cell{}, directory: directory, job: driver.Job{StateDirectory: directory, Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{StateBytes: stateBytes}}}}
 		if shortage, err := w.findSpaceShortage(); err != nil || (shortage != "") != expected {
 			t.Errorf("shortage for %d bytes of state = %q with error %v, expected one: %t", stateBytes, shortage, err, expected)
 		}
@@ -31,6 +31,17 @@ func TestWriteBacklogGrowsWithWritesAndDrains(t *testing.T) {
 	} {
 		if actual := backlog.estimateDuration(start.Add(step.elapsed), step.writtenBytes); actual != step.expected {
 			t.Errorf("backlog after %v and %d bytes = %v, expected %v", step.elapsed, step.writtenBytes, actual, step.expected)
+		}
+	}
+}
+
+func TestFailureAfterAShortageThatHasEndedIsSuspected(t *testing.T) {
+	c, directory := &cell{}, t.TempDir()
+	c.shortageCount.Store(2)
+	for initialCount, expected := range map[int64]bool{1: true, 2: false} {
+		w := &workspace{cell: c, directory: directory, initialShortageCount: initialCount, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{}}}}
+		if shortage, err := w.findSpaceShortage(); err != nil || (shortage != "") != expected {
+			t.Errorf("shortage = %q, error = %v for a job that began after %d of 2 shortages", shortage, err, initialCount)
 		}
 	}
 }

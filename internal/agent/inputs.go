@@ -41,8 +41,16 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 	}
 }
 
-// getUnreservedBytes returns the storage that unused inputs may occupy.
-func (c *cell) getUnreservedBytes() int64 {
+// inputBudget implements inputs.Budget.
+type inputBudget struct{ cell *cell }
+
+func (b inputBudget) SetUnpackedBytes(byteCount int64) {
+	c := b.cell
+	c.applyInput(func(int64) { c.core.SetUnpackedBytes(min(byteCount, c.agent.record.StorageBytes)) })
+}
+
+func (b inputBudget) GetUnreservedBytes() int64 {
+	c := b.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.agent.record.StorageBytes - c.core.SumReservedBytes()

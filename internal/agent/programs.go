@@ -8,6 +8,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // cpuWindow is the least time over which a program's CPU time is averaged. It spans many stops of a throttled one.
@@ -25,23 +26,25 @@ type programMeter struct {
 
 func (m *programMeter) addUsage(usage driver.Usage) {
 	elapsed := usage.Age - m.windowStart.Age
-	if !m.isStarted && elapsed > 0 {
-		m.windowStart, m.isStarted = usage, true
+	if !m.isStarted {
+		m.windowStart, m.isStarted = usage, elapsed > 0 && !usage.PrecedesGrant
 	} else if elapsed >= cpuWindow {
 		m.windowStart, m.millicores = usage, int64(1000*(usage.CPUTime-m.windowStart.CPUTime).Seconds()/elapsed.Seconds())
 	}
 }
 
-// limitProgramCores limits a program to the cores that its share of the power pays for, and has the sensor told what it uses.
-func (c *cell) limitProgramCores(w *workspace, share float64) {
+// grantPower gives an instance its share. A program is limited to the cores that the share pays for, and the sensor is told what it uses.
+func (c *cell) grantPower(w *workspace, share float64) {
 	instance, isMetered := w.instance.(driver.Metered)
 	if !isMetered {
+		w.instance.SetPowerShare(share)
 		return
 	}
 	grantedMilliwatts := int64(math.Round(share * float64(w.job.Task.Spec.Power)))
 	if grantedMilliwatts > 0 { // A suspension stops the program anyway, and must not cancel its debt.
 		instance.SetCoreLimit(float64(grantedMilliwatts) / float64(cmp.Or(c.corePower.Load(), hardware.DefaultCoreMilliwatts)))
 	}
+	w.instance.SetPowerShare(share)
 	usage, _ := instance.GetUsage()
 	s := c.agent.sensor
 	s.mutex.Lock()
@@ -80,4 +83,25 @@ func (s *sensor) listProgramLoads(c *cell) (loads []*umbrav1.ProgramLoad) {
 		}
 	}
 	return loads
+}
+
+// measureUsage returns the task's usage including that of its instance here, or nil
+// if no program of it has started under epoch. The caller holds the mutex.
+func (c *cell) measureUsage(instance *ledgerpb.Instance) *ledgerpb.Usage {
+	w := c.workspaces[instance.GetTaskId()]
+	if w == nil || w.metered == nil || w.epoch != instance.Epoch {
+		return nil
+	}
+	usage, _ := w.metered.GetUsage()
+	return &ledgerpb.Usage{
+		CpuTime:         w.earlierUsage.GetCpuTime() + usage.CPUTime.Milliseconds(),
+		PeakMemoryBytes: max(w.earlierUsage.GetPeakMemoryBytes(), usage.PeakMemoryBytes),
+		InputBytes:      w.earlierUsage.GetInputBytes() + w.staging.GetReceivedBytes(),
+	}
+}
+
+// beginMetering makes the instance that has just started count toward the usage of task.
+func (w *workspace) beginMetering(task *ledgerpb.Task) {
+	metered, _ := w.instance.(driver.Metered)
+	w.cell.applyInput(func(int64) { w.metered, w.earlierUsage = metered, task.Usage })
 }

@@ -20,6 +20,16 @@ func TestProgramIsMeteredOnlyForTimeUnderItsPresentGrant(t *testing.T) {
 	}
 }
 
+func TestMeasurementBeforeAStopDoesNotBeginItsWindow(t *testing.T) {
+	var meter programMeter
+	meter.addUsage(driver.Usage{Age: time.Second, CPUTime: time.Second, PrecedesGrant: true})
+	for age := 2 * time.Second; age < 3*cpuWindow; age += time.Second {
+		if meter.addUsage(driver.Usage{Age: age, CPUTime: 1100 * time.Millisecond}); meter.millicores != 0 {
+			t.Fatalf("at %v: millicores = %d, expected 0 for a stopped program", age, meter.millicores)
+		}
+	}
+}
+
 type fakeProgram struct {
 	driver.Instance
 	coreLimit float64
@@ -28,13 +38,14 @@ type fakeProgram struct {
 }
 
 func (p *fakeProgram) SetCoreLimit(coreCount float64) { p.coreLimit = coreCount }
+func (*fakeProgram) SetPowerShare(float64)            {}
 func (p *fakeProgram) GetUsage() (driver.Usage, bool) { return p.usage, p.hasEnded }
 
 func TestSensorIsToldWhatAProgramUsesUntilItEnds(t *testing.T) {
 	a, program := &agent{}, &fakeProgram{}
 	a.sensor = newSensor(a)
 	c := &cell{agent: a}
-	c.limitProgramCores(&workspace{instance: program, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 30_000}}}}, 0.5)
+	c.grantPower(&workspace{instance: program, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 30_000}}}}, 0.5)
 	if program.coreLimit != 2 {
 		t.Errorf("core limit = %g for 15 W, expected 2", program.coreLimit)
 	}

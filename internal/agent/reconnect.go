@@ -41,7 +41,8 @@ type reconnector struct {
 	leader       string
 	isRedirected bool
 	failureCount int
-	// timeoutGrowth holds until timeoutSeriesGap after timedOutAt.
+	// timeoutGrowth holds for slowServer, until timeoutSeriesGap after timedOutAt.
+	slowServer    string
 	timeoutGrowth time.Duration
 	timedOutAt    time.Time
 }
@@ -67,9 +68,10 @@ func (r *reconnector) getWindow() time.Duration {
 // drawTimeoutExtension returns the time to add to the timeouts of one attempt.
 func (r *reconnector) drawTimeoutExtension() time.Duration { return rand.N(r.getWindow() + 1) }
 
-// getTimeoutGrowth returns the further time that servers get while the leader is slow.
+// getTimeoutGrowth returns the further time that the present server gets for having been a slow leader.
+// Any other gets none, or a few silent servers would keep a cell from the leader until it is fenced.
 func (r *reconnector) getTimeoutGrowth() time.Duration {
-	if time.Since(r.timedOutAt) > timeoutSeriesGap {
+	if r.address != r.slowServer || time.Since(r.timedOutAt) > timeoutSeriesGap {
 		return 0
 	}
 	return r.timeoutGrowth
@@ -79,6 +81,7 @@ func (r *reconnector) getTimeoutGrowth() time.Duration {
 func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 	if last.hasTimedOut && !last.wasConnected && r.isRedirected {
 		r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
+		r.slowServer = r.address
 	}
 	if last.wasConnected {
 		r.leader = r.address

@@ -54,13 +54,17 @@ func TestTimeoutsGrowOnlyWhileAConfirmedLeaderIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newTestReconnector(640)
 		for range 10 {
-			if r.planAttempt(attemptResult{hasTimedOut: true}); r.getTimeoutGrowth() != 0 {
-				t.Fatalf("growth after silent servers = %v, expected 0", r.getTimeoutGrowth())
+			if r.planAttempt(attemptResult{hasTimedOut: true}); r.timeoutGrowth != 0 {
+				t.Fatalf("growth after silent servers = %v, expected 0", r.timeoutGrowth)
 			}
 		}
+		r.planAttempt(attemptResult{redirect: "leader"})
 		for index, expected := range []time.Duration{timeoutStep, maxTimeoutGrowth, maxTimeoutGrowth} {
-			r.planAttempt(attemptResult{redirect: "leader"})
-			if r.planAttempt(attemptResult{hasTimedOut: true}); r.getTimeoutGrowth() != expected {
+			r.planAttempt(attemptResult{hasTimedOut: true})
+			if r.getTimeoutGrowth() != 0 {
+				t.Errorf("growth for %s = %v, expected 0 for any server but the leader", r.address, r.getTimeoutGrowth())
+			}
+			if r.planAttempt(attemptResult{redirect: "leader"}); r.getTimeoutGrowth() != expected {
 				t.Errorf("growth after timeout %d = %v, expected %v", index, r.getTimeoutGrowth(), expected)
 			}
 		}

@@ -11,13 +11,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
-	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
-	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -29,9 +25,6 @@ const (
 	heartbeatReplyInterval = 300
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
-	// transportTimeout replaces gRPC's limits on a handshake and on unacknowledged data
-	// (TCP_USER_TIMEOUT), which would end the fleet's connections all at the same time.
-	transportTimeout = time.Minute
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// A batch ends with the item that takes it to maxBatchBytes.
@@ -50,7 +43,7 @@ type session struct {
 	shard uint32
 	cells []*cell
 	clock ledgerClock
-	// connection is the current one, or the last.
+	// connection leads to the current server, or the last.
 	connection  atomic.Pointer[grpc.ClientConn]
 	reconnector *reconnector
 	// isConnected is true once a leader has answered on the current stream.
@@ -63,13 +56,6 @@ type session struct {
 	reports []*agentpb.NumberedReport
 	// unregistered lists the cells that the current stream has yet to register.
 	unregistered []*cell
-}
-
-// dialServer returns a connection that is established on first use.
-func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
-	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Dial,
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: transportTimeout}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: transportTimeout, Timeout: transportTimeout}))
 }
 
 // chooseServer returns the server with the given index in an endless rotation.
@@ -176,7 +162,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	extension := s.reconnector.drawTimeoutExtension()
 	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errLeaderTimeout) })
 	defer watchdog.Stop()
-	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx, grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes))
+	stream, err := s.agent.openSession(ctx, address, connection)
 	if err != nil {
 		return "", errors.Join(context.Cause(ctx), err)
 	}
@@ -188,7 +174,8 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	var joiner agentpb.UpdateJoiner
 	var specs agentpb.SpecCache
 	for {
-		response, err := stream.Recv()
+		response := &agentpb.SessionResponse{}
+		err := stream.RecvMsg(response)
 		watchdog.Stop()
 		if err != nil {
 			return "", errors.Join(context.Cause(ctx), err)
@@ -217,14 +204,16 @@ func (s *session) runStream(address string) (redirect string, err error) {
 }
 
 // sendRequests runs until the stream fails, which its receiver also observes.
-func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_OpenSessionClient) {
+func (s *session) sendRequests(ctx context.Context, stream messageStream) {
+	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true}
 	for {
-		request := s.takeRequest()
-		if stream.Send(request) != nil {
+		s.fillRequest(request)
+		if stream.SendMsg(request) != nil {
 			return
 		}
 		s.sentAt.Store(s.agent.getTime())
 		delayNextBatch(len(request.Reports), maxBatchDelay)
+		request = &agentpb.SessionRequest{}
 		select {
 		case <-s.queued:
 		case <-ctx.Done():
@@ -233,8 +222,7 @@ func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_
 	}
 }
 
-func (s *session) takeRequest() *agentpb.SessionRequest {
-	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true}
+func (s *session) fillRequest(request *agentpb.SessionRequest) {
 	s.mutex.Lock()
 	request.Reports = takeBatch(&s.reports, (*agentpb.NumberedReport).SizeVT, s.queued)
 	cells := takeBatch(&s.unregistered, nil, s.queued)
@@ -245,7 +233,6 @@ func (s *session) takeRequest() *agentpb.SessionRequest {
 			&ledgerpb.Registration{Cell: c.name, Platform: c.platform, Agent: s.agent.record, Retained: c.core.ListRetained()})
 		c.mutex.Unlock()
 	}
-	return request
 }
 
 // takeBatch removes the items of one message from queue, and notifies remaining if

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/synthetic"
@@ -50,6 +52,8 @@ type workspace struct {
 	// resumePoint is the last version that was restored, or captured in a consistent state.
 	resumePoint checkpoint.Version
 	resumeWork  int64
+	// initialShortageCount is the cell's shortageCount at the creation of the workspace.
+	initialShortageCount int64
 
 	// Guarded by the cell's mutex.
 	epoch                 uint64
@@ -67,7 +71,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 		return w
 	}
 	directory := filepath.Join(c.getJobsDirectory(), strconv.FormatUint(taskID, 10))
-	w := &workspace{cell: c, taskID: taskID, directory: directory}
+	w := &workspace{cell: c, taskID: taskID, directory: directory, initialShortageCount: c.shortageCount.Load()}
 	w.job = locateDirectories(directory)
 	w.job.Host = w
 	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c}, w.job.InputDirectory)
@@ -109,7 +113,21 @@ func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operatio
 			err = restorer.Prepare(ctx, getVersion(operation.Content))
 		}
 	}
+	if err == nil {
+		w.prepareDriver(operation)
+	}
 	return errors.Join(err, w.stageInputs(ctx, operation.Task))
+}
+
+// prepareDriver lets the driver work on a whole pre-copy. Any other version is incomplete, or is about to be started.
+func (w *workspace) prepareDriver(operation *core.Operation) {
+	preparing, isPreparing := w.cell.agent.ExecDriver.(driver.Preparing)
+	snapshot, err := w.cell.store.GetSnapshot(checkpoint.ObjectID(w.taskID), getVersion(operation.Content))
+	if _, hasLabel := readLabel(snapshot); isPreparing && err == nil && !hasLabel && !snapshot.IsPart() {
+		job := w.job
+		job.Task = operation.Task
+		preparing.PrepareStart(job)
+	}
 }
 
 // startInstance restores the task's resume point, and returns what it restored.
@@ -152,7 +170,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 		restorers, resumePoint := w.restorers[:], snapshot.Version
 		if saved.IsStateAbandoned {
 			restorers, resumePoint = restorers[1:], checkpoint.Version{}
-			err = errors.Join(err, checkpoint.RemoveTree(w.job.StateDirectory))
+			err = errors.Join(err, filetree.Remove(w.job.StateDirectory))
 		}
 		for _, restorer := range restorers {
 			if err == nil {
@@ -166,7 +184,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 	} else if w.arrival != nil {
 		// The move failed and the task starts from nothing, so what was prepared is void.
 		w.staging.Release()
-		err = checkpoint.RemoveTree(w.directory)
+		err = filetree.Remove(w.directory)
 	}
 	outputDirectory := filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName)
 	return restored, errors.Join(err, os.MkdirAll(w.job.StateDirectory, 0o700), os.MkdirAll(outputDirectory, 0o700))
@@ -178,9 +196,6 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	isPrecopy := operation.Purpose == core.PurposePrecopy
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
-	}
-	if follower, isFollower := w.instance.(driver.RecordFollower); isFollower {
-		follower.SetRecord(task)
 	}
 	if operation.HasFailed && task.Spec.Exec != nil {
 		if result.SuspectedCellFault, err = w.findSpaceShortage(); err != nil {
@@ -298,7 +313,7 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}
 	c.applyInput(func(int64) { delete(c.workspaces, w.taskID) })
-	return errors.Join(err, checkpoint.RemoveTree(w.directory))
+	return errors.Join(err, filetree.Remove(w.directory))
 }
 
 // SendStopSignal implements core.Effects.
@@ -329,6 +344,20 @@ func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 
 // GetLeaseExpiry implements driver.Host.
 func (w *workspace) GetLeaseExpiry() time.Time { return w.cell.agent.lease.getExpiryTime() }
+
+// GetTask implements driver.Host.
+func (w *workspace) GetTask() *ledgerpb.Task {
+	w.cell.mutex.Lock()
+	defer w.cell.mutex.Unlock()
+	return cmp.Or(w.cell.core.FindTask(w.taskID), w.job.Task)
+}
+
+// GetLedgerTime implements driver.Host.
+func (w *workspace) GetLedgerTime() int64 {
+	w.cell.mutex.Lock()
+	defer w.cell.mutex.Unlock()
+	return w.cell.core.ToLedgerTime(w.cell.agent.getTime())
+}
 
 // NotifyExit implements driver.Host.
 func (w *workspace) NotifyExit(exit driver.Exit) {

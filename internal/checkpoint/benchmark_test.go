@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
@@ -82,9 +83,9 @@ func BenchmarkRestore(b *testing.B) {
 	version := captureState(b, store, createSyncedSource(b, benchmarkBytes), 1).Version
 	b.SetBytes(benchmarkBytes)
 	for b.Loop() {
-		require.NoError(b, store.Restore(b.Context(), testObject, version, StateTree, directory))
+		require.NoError(b, store.NewRestorer(testObject, StateTree, directory).Restore(b.Context(), version))
 		b.StopTimer()
-		require.NoError(b, RemoveTree(directory))
+		require.NoError(b, filetree.Remove(directory))
 		b.StartTimer()
 	}
 }

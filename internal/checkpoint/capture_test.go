@@ -39,7 +39,7 @@ func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
 
 	restored := createDirectory(t)
 	writeFileAt(t, filepath.Join(restored, "stale"), 0, []byte("x"))
-	require.NoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, restored).Restore(t.Context(), snapshot.Version))
 
 	requireSameDirectory(t, restored, source.directory)
 	var status syscall.Stat_t
@@ -77,7 +77,7 @@ func TestScatteredBlocksStaySparse(t *testing.T) {
 func TestRestoreClearsSetuidBit(t *testing.T) {
 	source, store, restored := createSource(t, 10), NewStore(t.TempDir()), createDirectory(t)
 	require.NoError(t, os.Chmod(filepath.Join(source.directory, "state"), 0o755|os.ModeSetuid|os.ModeSetgid))
-	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, restored).Restore(t.Context(), captureState(t, store, source, 1).Version))
 	info, err := os.Stat(filepath.Join(restored, "state"))
 	require.NoError(t, err)
 	if info.Mode() != 0o755 {
@@ -149,7 +149,7 @@ func TestPreCopyToleratesConcurrentChanges(t *testing.T) {
 	})
 	for sequence := range uint64(100) {
 		version := captureState(t, store, source, sequence).Version
-		require.NoError(t, store.Restore(ctx, testObject, version, StateTree, createDirectory(t)))
+		require.NoError(t, store.NewRestorer(testObject, StateTree, createDirectory(t)).Restore(ctx, version))
 	}
 	stop()
 	mutating.Wait()
@@ -335,7 +335,7 @@ func TestRestoreSetsModeOfRoot(t *testing.T) {
 	const expected = os.ModeDir | os.ModeSetgid | 0o751
 	require.NoError(t, os.Chmod(source.directory, expected))
 
-	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, directory))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, directory).Restore(t.Context(), captureState(t, store, source, 1).Version))
 
 	info, err := os.Stat(directory)
 	if require.NoError(t, err); info.Mode() != expected {

@@ -91,7 +91,7 @@ func TestPeerThatAnnouncesNoCompressionGetsNone(t *testing.T) {
 	}
 }
 
-// The model's coders have the rates and ratios that bench/statebytes measures on a database.
+// The model's coders have the rates and ratios that journal/fewer-bytes.md gives for a database.
 func TestCompressorKeepsLinkBusyAndChoosesStrongestAffordableEncoding(t *testing.T) {
 	const frameCount = 1000
 	coders := map[frameType]struct{ rate, ratio float64 }{frameData: {1e12, 1}, frameS2Data: {475e6, 0.48}, frameZstdData: {126e6, 0.36}}

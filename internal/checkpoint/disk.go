@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 const temporarySuffix = ".tmp"
@@ -74,6 +72,3 @@ func classifyMissingFile(err error) error {
 	}
 	return err
 }
-
-// RemoveTree is [os.RemoveAll] for a tree that a job has written. See [filetree.Remove].
-func RemoveTree(path string) error { return filetree.Remove(path) }

@@ -17,6 +17,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"go.uber.org/goleak"
 
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
@@ -40,7 +41,7 @@ func generateBytes(seed byte, size int) []byte {
 func createDirectory(t testing.TB) string {
 	directory := filepath.Join(t.TempDir(), "tree")
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	t.Cleanup(func() { require.NoError(t, RemoveTree(directory)) })
+	t.Cleanup(func() { require.NoError(t, filetree.Remove(directory)) })
 	return directory
 }
 
@@ -101,7 +102,7 @@ func requireSameDirectory(t testing.TB, actual, expected string) {
 func requireRestores(t testing.TB, store *Store, version Version, source *Source) {
 	t.Helper()
 	restored := createDirectory(t)
-	require.NoError(t, store.Restore(t.Context(), testObject, version, StateTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, restored).Restore(t.Context(), version))
 	requireSameDirectory(t, restored, source.directory)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
@@ -92,7 +93,7 @@ func changeOddTree(random *rand.Rand, directory string) {
 	path := choosePath()
 	switch choice := random.IntN(20); choice {
 	case 0:
-		_ = RemoveTree(path)
+		_ = filetree.Remove(path)
 	case 1, 2, 3:
 		_ = os.Mkdir(path, 0o755)
 	case 4:
@@ -145,7 +146,7 @@ func TestRestoreOfOddTreeIsIdenticalToItsSource(t *testing.T) {
 			formatCounts[restorer.prepared.format]++
 		}
 		last := Version{Sequence: 3}
-		require.NoError(t, errors.Join(restorer.Restore(t.Context(), last), store.Restore(t.Context(), testObject, last, StateTree, fresh)))
+		require.NoError(t, errors.Join(restorer.Restore(t.Context(), last), store.NewRestorer(testObject, StateTree, fresh).Restore(t.Context(), last)))
 		requireIdenticalTree(t, prepared, source.directory)
 		requireIdenticalTree(t, fresh, source.directory)
 	}
@@ -158,7 +159,7 @@ func TestRestoreOfOddTreeIsIdenticalToItsSource(t *testing.T) {
 func captureAndRestore(t *testing.T, source *Source) (Snapshot, []byte) {
 	store, restored := NewStore(t.TempDir()), createDirectory(t)
 	snapshot := captureState(t, store, source, 1)
-	require.NoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, restored).Restore(t.Context(), snapshot.Version))
 	requireIdenticalTree(t, restored, source.directory)
 	encoded, err := os.ReadFile(store.getVersionPath(testObject, snapshot.Version))
 	require.NoError(t, err)
@@ -228,7 +229,7 @@ func TestMemoryOfCaptureAndRestoreIsIndependentOfDepth(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, StateTree, restored).Restore(t.Context(), captureState(t, store, source, 1).Version))
 	runtime.ReadMemStats(&after)
 	if bytesPerEntry := (after.TotalAlloc - before.TotalAlloc) / (depth + linkCount); bytesPerEntry > maxBytesPerEntry {
 		t.Errorf("allocated %d bytes for each entry, expected at most %d", bytesPerEntry, maxBytesPerEntry)

@@ -36,7 +36,8 @@ func (t *storedTree) close() { _ = t.object.close() }
 func (t *storedTree) findFile(path string) *entry {
 	var found *entry
 	for name := range strings.SplitSeq(path, "/") {
-		if found = t.entries[entryKey{found, name}]; found == nil {
+		found = t.entries[entryKey{found, name}]
+		if found == nil {
 			return nil
 		}
 	}

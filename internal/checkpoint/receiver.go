@@ -26,8 +26,9 @@ const (
 	// is large and may be fast gets parallel streams. A sender of 0.1.0 refuses more than legacyExtraStreamCount.
 	extraStreamCount          = 7
 	legacyExtraStreamCount    = 3
-	minParallelBytes          = 32 << 20
 	minParallelBytesPerSecond = 250e6
+	// A stream costs a handshake and its buffers, which is as much CPU time as a few megabytes do.
+	minStreamBytes = 16 << 20
 )
 
 // receiver requests and stores one version.
@@ -164,12 +165,12 @@ func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error 
 	var extraStreams sync.WaitGroup
 	defer extraStreams.Wait()
 	defer cancel(nil) // also ends the attempts to open a stream
-	if sumChunkSizes(chunks) >= minParallelBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
+	if byteCount := sumChunkSizes(chunks); byteCount >= 2*minStreamBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
 		streamCount := legacyExtraStreamCount
 		if main.peerSupportsCompression.Load() {
 			streamCount = extraStreamCount
 		}
-		for range streamCount {
+		for range min(streamCount, int(byteCount/minStreamBytes)-1) {
 			extraStreams.Go(func() {
 				if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
 					pull(extra)
@@ -268,14 +269,15 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 }
 
 func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store storeFunc) error {
-	kind, payload, err := s.readFrame(ctx)
+	received, scratch := acquireBuffer(), acquireBuffer()
+	defer received.release()
+	defer scratch.release()
+	kind, payload, err := s.readFrameInto(ctx, received)
 	if err != nil {
 		return err
 	} else if kind != frameData && kind != frameS2Data && kind != frameZstdData {
 		return s.explainUnexpectedFrame(kind, payload)
 	}
-	scratch := acquireBuffer()
-	defer scratch.release()
 	data, err := decodePayload(kind, payload, int(sumChunkSizes(batch)), scratch)
 	if err != nil {
 		return s.newProtocolError("invalid chunks (%v)", err)

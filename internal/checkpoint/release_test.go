@@ -46,7 +46,7 @@ func TestReleaseStateKeepsResultAndMetadata(t *testing.T) {
 	if packBytes := sumPackBytes(t, store); packBytes > 1000 {
 		t.Errorf("packs hold %d bytes, expected only the result", packBytes)
 	}
-	require.NoError(t, store.Restore(t.Context(), testObject, before.Version, ResultTree, restored))
+	require.NoError(t, store.NewRestorer(testObject, ResultTree, restored).Restore(t.Context(), before.Version))
 	requireSameDirectory(t, restored, result.directory)
 }
 
@@ -103,7 +103,7 @@ func TestScrubReportsDamageAndFetchRepairsIt(t *testing.T) {
 				require.NoError(t, damage(slices.Min(listFilesWithSuffix(t, cell.store, suffix))))
 
 				requireErrorIs(t, cell.store.Scrub(t.Context(), testObject), ErrCorrupt)
-				requireErrorIs(t, cell.store.Restore(t.Context(), testObject, version, StateTree, createDirectory(t)), ErrCorrupt)
+				requireErrorIs(t, cell.store.NewRestorer(testObject, StateTree, createDirectory(t)).Restore(t.Context(), version), ErrCorrupt)
 				_, err := cell.Fetch(t.Context(), holder.peer, testObject, version, 0)
 				require.NoError(t, err)
 				require.NoError(t, NewStore(cell.store.directory).Scrub(t.Context(), testObject))

@@ -13,12 +13,6 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// Restore replaces the content of directory with one tree of a version. See
-// [Restorer.Restore].
-func (s *Store) Restore(ctx context.Context, id ObjectID, version Version, kind TreeKind, directory string) error {
-	return s.NewRestorer(id, kind, directory).Restore(ctx, version)
-}
-
 // Restorer restores a tree in steps, so that a move's target can write the bulk
 // of the state while the source still runs. Nothing else may modify the
 // directory between its calls. It is not safe for concurrent use.
@@ -90,7 +84,7 @@ func (r *Restorer) writeContent(ctx context.Context, version Version) error {
 	}
 	r.prepared = nil
 	if previous == nil {
-		if err := errors.Join(RemoveTree(r.directory), os.MkdirAll(r.directory, 0o700)); err != nil {
+		if err := errors.Join(filetree.Remove(r.directory), os.MkdirAll(r.directory, 0o700)); err != nil {
 			return err
 		}
 	}

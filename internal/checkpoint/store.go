@@ -91,20 +91,7 @@ func (s *Store) listVersions(id ObjectID) ([]Version, error) {
 // ListSnapshots returns the verified versions of an object, oldest first. It
 // omits a version whose header is corrupt, which [Store.Scrub] reports.
 func (s *Store) ListSnapshots(id ObjectID) ([]Snapshot, error) {
-	versions, err := s.listVersions(id)
-	if err != nil {
-		return nil, err
-	}
-	var snapshots []Snapshot
-	for _, version := range versions {
-		snapshot, err := s.GetSnapshot(id, version)
-		if err == nil {
-			snapshots = append(snapshots, snapshot)
-		} else if !isLost(err) {
-			return nil, err
-		}
-	}
-	return snapshots, nil
+	return readIntactVersions(s, id, s.GetSnapshot)
 }
 
 // GetSnapshot describes one verified version, or returns [ErrNotFound].
@@ -135,20 +122,25 @@ func (s *Store) readRecord(id ObjectID, version Version) (*record, error) {
 
 // readRecords returns the object's records that are intact, oldest first.
 func (s *Store) readRecords(id ObjectID) ([]*record, error) {
+	return readIntactVersions(s, id, s.readRecord)
+}
+
+// readIntactVersions returns the result of read for each version of an object that is not lost, oldest first.
+func readIntactVersions[Result any](s *Store, id ObjectID, read func(ObjectID, Version) (Result, error)) ([]Result, error) {
 	versions, err := s.listVersions(id)
 	if err != nil {
 		return nil, err
 	}
-	var records []*record
+	var results []Result
 	for _, version := range versions {
-		stored, err := s.readRecord(id, version)
+		result, err := read(id, version)
 		if err == nil {
-			records = append(records, stored)
+			results = append(results, result)
 		} else if !isLost(err) {
 			return nil, err
 		}
 	}
-	return records, nil
+	return results, nil
 }
 
 // isLost reports whether err means that the data is gone, as opposed to a

@@ -27,7 +27,7 @@ func TestTransientReadErrorNeverDeletesOrLosesACopy(t *testing.T) {
 		"release": func(store *Store) error { return store.ReleaseBefore(t.Context(), testObject, version) },
 		"scrub":   func(store *Store) error { return store.Scrub(t.Context(), testObject) },
 		"restore": func(store *Store) error {
-			return store.Restore(t.Context(), testObject, version, StateTree, createDirectory(t))
+			return store.NewRestorer(testObject, StateTree, createDirectory(t)).Restore(t.Context(), version)
 		},
 		"list": func(store *Store) error {
 			snapshots, err := store.ListSnapshots(testObject)

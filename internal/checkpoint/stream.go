@@ -64,7 +64,7 @@ type stream struct {
 	peerSupportsCompression atomic.Bool
 
 	// Only the reader uses the rest.
-	payload *buffer
+	payload buffer
 	// readDeadline is that of conn. isIdle keeps it from being extended.
 	readDeadline time.Time
 	isIdle       bool
@@ -76,7 +76,7 @@ type stream struct {
 
 // newStream returns a stream that sends no heartbeats yet.
 func newStream(ctx context.Context, conn net.Conn, peerName string, stallTimeout time.Duration) *stream {
-	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout, payload: acquireBuffer()}
+	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.keepOpen = context.AfterFunc(s.ctx, func() { conn.Close() })
 	return s
@@ -89,7 +89,6 @@ func (s *stream) close() { s.cancel(net.ErrClosed) }
 func (s *stream) detach() bool {
 	isOpen := s.keepOpen()
 	s.close()
-	s.payload.release()
 	s.writeMutex.Lock() // waits for a heartbeat in progress
 	defer s.writeMutex.Unlock()
 	return isOpen
@@ -142,6 +141,11 @@ func (s *stream) Read(data []byte) (int, error) {
 // readFrame returns the next frame that is not a heartbeat. The payload is valid
 // until the next read. It notices the end of ctx at the next heartbeat.
 func (s *stream) readFrame(ctx context.Context) (frameType, []byte, error) {
+	return s.readFrameInto(ctx, &s.payload)
+}
+
+// readFrameInto is readFrame with a payload that aliases destination.
+func (s *stream) readFrameInto(ctx context.Context, destination *buffer) (frameType, []byte, error) {
 	for ctx.Err() == nil {
 		var header [frameHeaderSize]byte
 		if _, err := io.ReadFull(s, header[:]); err != nil {
@@ -151,7 +155,7 @@ func (s *stream) readFrame(ctx context.Context) (frameType, []byte, error) {
 		if size > maxFrameBytes {
 			return 0, nil, s.newProtocolError("a frame of %d bytes, limit %d", size, maxFrameBytes)
 		}
-		payload := s.payload.resize(int(size))
+		payload := destination.resize(int(size))
 		if _, err := io.ReadFull(s, payload); err != nil {
 			return 0, nil, s.wrapNetworkError(err)
 		}

@@ -9,8 +9,8 @@ import (
 const (
 	// maxClockOffset is the largest difference between two wall clocks that agree.
 	maxClockOffset = 500 * time.Millisecond
-	// maxClockRoundTrip bounds the uncertainty of a usable sample.
-	maxClockRoundTrip = time.Second
+	// maxClockError bounds both the uncertainty of a usable sample, and that plus the offset of a clock that it confirms.
+	maxClockError = time.Second
 	// maxSlewPerTick is how fast trusted time follows a small correction of the wall clock.
 	maxSlewPerTick = TickInterval / 10
 	// A step of a majority's wall clocks reaches trusted time once it has lasted for as long as it is
@@ -75,7 +75,7 @@ type clockSample struct {
 }
 
 func (s *clockSample) record(pong *consensuspb.Pong, sentAt, receivedAt time.Duration) {
-	if receivedAt-sentAt <= maxClockRoundTrip {
+	if receivedAt-sentAt <= maxClockError {
 		*s = clockSample{
 			earliest: pong.GetWallUnixNanoseconds() - int64(receivedAt),
 			latest:   pong.GetWallUnixNanoseconds() - int64(sentAt),
@@ -85,8 +85,13 @@ func (s *clockSample) record(pong *consensuspb.Pong, sentAt, receivedAt time.Dur
 	}
 }
 
-func (s clockSample) agreesWith(origin int64) bool {
-	return origin >= s.earliest-int64(maxClockOffset) && origin <= s.latest+int64(maxClockOffset)
+func (s clockSample) refutes(origin int64) bool {
+	return origin < s.earliest-int64(maxClockOffset) || origin > s.latest+int64(maxClockOffset)
+}
+
+// isConclusive is false if a long round trip hides whether origin is within maxClockError of the peer's.
+func (s clockSample) isConclusive(origin int64) bool {
+	return s.refutes(origin) || origin <= s.earliest+int64(maxClockError) && origin >= s.latest-int64(maxClockError)
 }
 
 func (n *Node) checkClock(now Instant) {
@@ -107,8 +112,8 @@ func (n *Node) checkClock(now Instant) {
 		switch peer := n.peers.getPeer(name); {
 		case name == n.name:
 			agreeingCount, steppedCount = agreeingCount+1, steppedCount+1
-		case peer.clock == clockSample{} || now.Monotonic-peer.clock.takenAt > peerTimeout:
-		case !peer.clock.agreesWith(origin):
+		case peer.clock == clockSample{} || now.Monotonic-peer.clock.takenAt > peerTimeout || !peer.clock.isConclusive(origin):
+		case peer.clock.refutes(origin):
 			disagreeingCount++
 			if peer.pong.GetClockTrusted() && peer.pong.GetClockStepNanoseconds() == 0 {
 				refutingCount++

@@ -56,7 +56,7 @@ type testMachine struct {
 	state      machineState
 	staged     machineState
 	readyTerm  uint64
-	readTicket uint64
+	lastReadID uint64
 	onEntry    atomic.Pointer[func(data []byte)]
 	// onSnapshot, if set, runs when a snapshot has been received.
 	onSnapshot func()
@@ -209,7 +209,7 @@ func (c *testCluster) checkValues(expected []string) {
 	for _, server := range c.listServers() {
 		readID := server.group.RequestRead()
 		waitUntil(c.t, server.name+" is active and has confirmed a read", func() bool {
-			return server.machine.getReadTicket() >= readID && server.group.Status().RecoveryState == RecoveryActive
+			return server.machine.getLastReadID() >= readID && server.group.Status().RecoveryState == RecoveryActive
 		})
 		if values := server.machine.getState().Values; !slices.Equal(values, expected) {
 			c.t.Fatalf("server %s has values %q, expected %q", server.name, values, expected)
@@ -247,7 +247,7 @@ func (m *testMachine) handleEvent(group *Group, event Event) {
 			m.readyTerm = event.Term
 		}
 	case EventRead:
-		m.readTicket = event.ReadID
+		m.lastReadID = event.ReadID
 	case EventSnapshot:
 		m.state = m.staged
 		group.ReportSnapshotInstalled()
@@ -266,10 +266,10 @@ func (m *testMachine) getReadyTerm() uint64 {
 	return m.readyTerm
 }
 
-func (m *testMachine) getReadTicket() uint64 {
+func (m *testMachine) getLastReadID() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.readTicket
+	return m.lastReadID
 }
 
 type testSnapshot struct {

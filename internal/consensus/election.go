@@ -16,6 +16,10 @@ const (
 	rankInterval       = 20 * time.Millisecond
 	maxPreVoteInterval = 200 * time.Millisecond
 	maxVoteTimeout     = 8 * electionTimeout
+	// maxCandidacy bounds the wait for a voter whose disk has stalled. An election takes up to four syncs.
+	maxCandidacy = 4 * maxWriteEstimate
+	// A disk is fast if a stall is stallFactor times as long as its recent writes.
+	maxFastWrite = diskHealthTimeout / stallFactor
 )
 
 // election decides when to campaign and when a campaign has won.
@@ -38,6 +42,11 @@ type election struct {
 	// ignoredPreVote is the latest one that arrived while this replica still had a leader.
 	ignoredPreVote *raftpb.Message
 	campaignAt     time.Duration
+	candidateSince time.Duration
+	// resultDeadline closely follows the syncs of an election in progress. Until then this replica ignores pre-votes,
+	// since a campaign in a later term would depose the winner. If it lasted for the whole vote timeout,
+	// every rival would campaign at the moment at which the last one ended, and split the vote again.
+	resultDeadline time.Duration
 	// awaitedTerm is the last term for whose candidate campaignAt was postponed.
 	awaitedTerm uint64
 	// preVoteInterval and voteTimeout grow with each failed attempt.
@@ -68,8 +77,40 @@ func (n *Node) tickElection() {
 			n.forgetLeader()
 		}
 	default:
+		if n.isWaitingForDisk() {
+			n.election.resultDeadline = n.uptime + 2*pingInterval + 2*n.findLongestRoundTrip()
+			n.election.campaignAt = max(n.election.campaignAt, n.election.resultDeadline)
+		}
 		n.campaignIfDue()
 	}
+}
+
+func (n *Node) isVoteUnsynced() bool {
+	durable := n.writes.durableState
+	return n.state.Vote != raft.None && (durable.Term != n.state.Term || durable.Vote != n.state.Vote)
+}
+
+// isWaitingForDisk reports whether a vote that this replica has cast or requested is being synced. No
+// estimate of a slow disk is reliable, and a candidate that gives up discards the votes that follow.
+func (n *Node) isWaitingForDisk() bool {
+	return n.isVoteUnsynced() || n.role == raft.StateCandidate && n.uptime < n.election.candidateSince+maxCandidacy && n.needsUnsyncedVote()
+}
+
+// needsUnsyncedVote reports whether a peer is syncing its vote, and the other voters with fast disks
+// are no majority. If they are one, they can elect a leader without a disk that may never answer.
+func (n *Node) needsUnsyncedVote() bool {
+	voters := n.membership.GetVoters()
+	var syncingCount, fastCount int
+	for _, name := range voters {
+		switch peer := n.peers.getPeer(name); {
+		case n.isReachable(peer) && peer.pong.GetTerm() == n.state.Term && peer.pong.GetVoteUnsynced():
+			syncingCount++
+		case n.isHealthy(peer) && time.Duration(peer.pong.GetWriteNanoseconds()) < maxFastWrite,
+			name == n.name && n.recovery.state == RecoveryActive && n.writes.recentDuration < maxFastWrite:
+			fastCount++
+		}
+	}
+	return syncingCount > 0 && fastCount < computeMajority(len(voters))
 }
 
 // forgetLeader ends the leader's lease on this replica, so that it grants pre-votes,
@@ -115,13 +156,16 @@ func (n *Node) computeRank() (rank int) {
 }
 
 func (n *Node) computeRankInterval() time.Duration {
-	var roundTrip time.Duration
+	return rankInterval + 2*n.findLongestRoundTrip() + n.writes.recentDuration
+}
+
+func (n *Node) findLongestRoundTrip() (roundTrip time.Duration) {
 	for _, name := range n.membership.GetVoters() {
 		if peer := n.peers.getPeer(name); n.isReachable(peer) {
 			roundTrip = max(roundTrip, peer.roundTrip)
 		}
 	}
-	return rankInterval + 2*roundTrip + n.writes.recentDuration
+	return roundTrip
 }
 
 func (n *Node) addJitter(duration time.Duration) time.Duration {
@@ -178,11 +222,10 @@ func (n *Node) waitForCandidate(pong *consensuspb.Pong) {
 	}
 }
 
-// extendVoteTimeout returns how long to wait for an election, which takes two syncs
-// and two round trips however slow those are.
+// extendVoteTimeout returns how long to wait for the messages of an election. isWaitingForDisk covers its syncs.
 func (n *Node) extendVoteTimeout() time.Duration {
 	n.election.voteTimeout = min(max(2*n.election.voteTimeout, electionTimeout/2), maxVoteTimeout)
-	return n.addJitter(n.election.voteTimeout) + 4*n.writes.recentDuration
+	return n.addJitter(n.election.voteTimeout)
 }
 
 // recordRejection shortens the wait after what is probably a split vote.
@@ -190,6 +233,7 @@ func (n *Node) recordRejection(response *raftpb.Message) {
 	if n.role == raft.StateCandidate && response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == n.state.Term {
 		retryDelay := time.Duration(n.computeRank()+1)*n.computeRankInterval() + n.addJitter(n.election.voteTimeout/16+1)
 		n.election.campaignAt = min(n.election.campaignAt, n.uptime+retryDelay)
+		n.election.resultDeadline = 0
 	}
 }
 
@@ -306,10 +350,11 @@ func (n *Node) observeRaftState(ready raft.Ready) {
 	case n.leader != "":
 		election.preVoteInterval = 0
 		election.voteTimeout = 0
+		election.resultDeadline = 0
 		election.campaignAt = math.MaxInt64
 		n.acceptLeader()
 	case n.role == raft.StateCandidate:
-		election.campaignAt = n.uptime + n.extendVoteTimeout()
+		election.campaignAt, election.candidateSince = n.uptime+n.extendVoteTimeout(), n.uptime
 	case oldLeader != "":
 		election.formerLeader = oldLeader
 		n.scheduleCampaign()

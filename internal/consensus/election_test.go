@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -24,19 +25,27 @@ type manualGroup struct {
 	held       []Message
 	// stalledName is the node whose state machine takes no events.
 	stalledName string
+	// stalledDiskName is the node whose writes do not complete.
+	stalledDiskName string
+	loadingNames    []string
+	wallOffsets     map[string]time.Duration
 }
 
 func newManualGroup(t *testing.T, names ...string) *manualGroup {
-	g := &manualGroup{t: t, names: names, fs: vfs.NewMem(), nodes: map[string]*Node{}}
+	g := &manualGroup{t: t, names: names, fs: vfs.NewMem(), nodes: map[string]*Node{}, wallOffsets: map[string]time.Duration{}}
 	for _, name := range names {
 		require.NoError(t, Bootstrap(g.fs, name, names))
 		g.startNode(name)
 	}
-	for range 100 {
-		g.tickNodes()
-		g.deliverMessages(func(Message) bool { return true })
-	}
+	g.runFor(time.Second, func(Message) bool { return true })
 	return g
+}
+
+func (g *manualGroup) runFor(duration time.Duration, isAllowed func(Message) bool) {
+	for range duration / TickInterval {
+		g.tickNodes()
+		g.deliverMessages(isAllowed)
+	}
 }
 
 func (g *manualGroup) tickNodes() {
@@ -50,7 +59,10 @@ func (g *manualGroup) startNode(name string) {
 	g.startCount++
 	node, err := OpenNode(NodeConfig{
 		Name: name, FS: g.fs, Directory: name, Seed: g.startCount, Logger: slog.New(slog.DiscardHandler),
-		Clock: func() Instant { return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now)} },
+		IsLoading: func() bool { return slices.Contains(g.loadingNames, name) },
+		Clock: func() Instant {
+			return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now + g.wallOffsets[name])}
+		},
 	})
 	require.NoError(g.t, err)
 	g.nodes[name] = node
@@ -61,7 +73,8 @@ func (g *manualGroup) deliverMessages(isAllowed func(Message) bool) {
 	for {
 		for _, name := range g.names {
 			node := g.nodes[name]
-			for write := node.TakeWrite(); write != nil; write = node.TakeWrite() {
+			for name != g.stalledDiskName && node.HasWrite() {
+				write := node.TakeWrite()
 				write.Execute()
 				node.CompleteWrite(write)
 			}
@@ -156,5 +169,75 @@ func TestCandidateWithShorterLogLosesItsTurn(t *testing.T) {
 	g.deliverMessages(isAwayFromA)
 	if leader := g.nodes["b"].Leader(); leader != "c" {
 		t.Errorf("leader = %q, expected c", leader)
+	}
+}
+
+// TestElectionOutlastsSlowSyncs stalls the candidate's disk and then the voter's, each for longer than any vote timeout.
+func TestElectionOutlastsSlowSyncs(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	expectedTerm := g.nodes["b"].Status().Term + 1
+	g.nodes["b"].ReportPeerDown("a")
+	g.nodes["c"].ReportPeerDown("a")
+	for _, g.stalledDiskName = range []string{"b", "c", ""} {
+		g.runFor(3*time.Second, isAwayFromA)
+	}
+	if status := g.nodes["b"].Status(); !status.Ready || status.Term != expectedTerm {
+		t.Errorf("b has Ready=%v in term %d, expected the ready leader of term %d", status.Ready, status.Term, expectedTerm)
+	}
+}
+
+// TestSuccessorNeedsNoSnapshotForLaggingPeer elects b while its only voter lacks more entries than RetainedBytes.
+func TestSuccessorNeedsNoSnapshotForLaggingPeer(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	successor := g.nodes["b"]
+	successor.config.Limits.SegmentBytes, successor.config.Limits.RetainedBytes = 1, 1
+	for range 10 {
+		require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+		g.runFor(TickInterval, func(message Message) bool { return message.To != "c" })
+		successor.ReportDurable(successor.delivered.Index)
+	}
+	g.runFor(time.Second, isAwayFromA)
+	if requests := successor.TakeSnapshotRequests(); len(requests) > 0 || !successor.Status().Ready {
+		t.Errorf("b has snapshot requests %q and Ready=%v, expected none and true", requests, successor.Status().Ready)
+	}
+}
+
+// TestFirstLoadedReplicaLeads restarts a group in which only a, whose log is the longest, can be elected at first.
+func TestFirstLoadedReplicaLeads(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	g.deliverMessages(isAwayFromA)
+	g.held, g.loadingNames = nil, g.names
+	for _, name := range g.names {
+		g.startNode(name)
+	}
+	g.runFor(time.Second, func(Message) bool { return true })
+	if status := g.nodes["a"].Status(); status.Leader != "a" || status.Ready {
+		t.Fatalf("while all load, the leader is %q with Ready=%v, expected a and false", status.Leader, status.Ready)
+	}
+	g.loadingNames = []string{"a", "b"}
+	g.runFor(pingInterval+2*TickInterval, func(Message) bool { return true })
+	if !g.nodes["c"].Status().Ready {
+		t.Errorf("the leader is %q, expected c to be ready", g.nodes["c"].Leader())
+	}
+	if _, err := g.nodes["c"].CheckRestart("c", PingRound{}); !errors.Is(err, ErrUnsafe) {
+		t.Errorf("CheckRestart of the only loaded server returned %v, expected ErrUnsafe", err)
+	}
+}
+
+// TestCandidateDoesNotWaitForStalledMinority has b win a pre-vote with the help of e, whose disk is
+// stalled. The old leader a is down, and c refuses b's shorter log, so only c can be elected.
+func TestCandidateDoesNotWaitForStalledMinority(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c", "d", "e")
+	require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	g.deliverMessages(func(message Message) bool { return message.To == "c" })
+	g.stalledDiskName = "e"
+	for _, name := range []string{"b", "d", "e"} {
+		g.nodes[name].ReportPeerDown("a")
+	}
+	g.deliverMessages(func(message Message) bool { return isAwayFromA(message) && message.To != "c" })
+	g.runFor(1500*time.Millisecond, isAwayFromA)
+	if status := g.nodes["c"].Status(); !status.Ready {
+		t.Errorf("the leader is %q in term %d, expected c to be ready", status.Leader, status.Term)
 	}
 }

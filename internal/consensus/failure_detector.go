@@ -42,6 +42,6 @@ func (n *Node) recordLeaderMessage(sender *peer) {
 
 // computeLeaderTimeout returns the time without a message after which this follower campaigns.
 func (n *Node) computeLeaderTimeout() time.Duration {
-	timeout := 2*heartbeatInterval + 4*n.peers.getPeer(n.leader).roundTrip + delayFactor*n.detector.peakDelay
+	timeout := 4*n.peers.getPeer(n.leader).roundTrip + delayFactor*n.detector.peakDelay
 	return min(max(timeout, minLeaderTimeout), electionTimeout)
 }

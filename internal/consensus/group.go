@@ -78,6 +78,7 @@ func openGroup(host *Host, config GroupConfig) (*Group, error) {
 		ForceRecovery: config.ForceRecovery,
 		Limits:        config.Limits,
 		Clock:         host.readClock,
+		IsLoading:     host.config.IsLoading,
 		Seed:          rand.Uint64(),
 		Logger:        host.config.Logger.With("group", config.ID),
 	})
@@ -217,7 +218,12 @@ func (g *Group) ReportDurable(index uint64) {
 func (g *Group) ReportSnapshotInstalled() { g.updateNode((*Node).ReportSnapshotInstalled) }
 
 // Now is [Node.Now].
-func (g *Group) Now() time.Time { return computeTime(g.clockOrigin.Load(), g.host.readClock()) }
+func (g *Group) Now() time.Time {
+	if origin := g.clockOrigin.Load(); origin != 0 {
+		return computeTime(origin, Instant{Monotonic: time.Since(g.host.startedAt)})
+	}
+	return computeTime(0, g.host.readClock())
+}
 
 // Status returns this replica's view of the group.
 func (g *Group) Status() Status { return inspectNode(g, (*Node).Status) }

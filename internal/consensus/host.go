@@ -27,6 +27,9 @@ type HostConfig struct {
 	FS vfs.FS
 	// WallClock returns the untrusted wall time. The default is time.Now.
 	WallClock func() time.Time
+	// IsLoading, if set, reports whether the server still loads its state machines. Its replicas vote and
+	// append meanwhile, and pass on a leadership, so a group is ready as soon as any one server has loaded.
+	IsLoading func() bool
 	// OnUnknownGroup, if set, is called about once a second while a peer lists this
 	// server as a member of a group that is not open here: the server was added
 	// to the group, or lost its disk. It should open the group on an empty directory.
@@ -72,8 +75,14 @@ func NewHost(config HostConfig) *Host {
 	return h
 }
 
+// readClock repeats a reading during which the thread was descheduled, since that would look like a step of the wall clock.
 func (h *Host) readClock() Instant {
-	return Instant{Monotonic: time.Since(h.startedAt), WallUnixNanoseconds: h.config.WallClock().UnixNano()}
+	for {
+		now := Instant{Monotonic: time.Since(h.startedAt), WallUnixNanoseconds: h.config.WallClock().UnixNano()}
+		if time.Since(h.startedAt)-now.Monotonic <= TickInterval {
+			return now
+		}
+	}
 }
 
 // OpenGroup starts a replica.

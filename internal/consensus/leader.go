@@ -28,6 +28,8 @@ func (n *Node) isLeader() bool { return n.role == raft.StateLeader }
 
 func (n *Node) isReady() bool { return n.isLeader() && n.leadership.readyTerm == n.state.Term }
 
+func (n *Node) isLoading() bool { return n.config.IsLoading != nil && n.config.IsLoading() }
+
 func (n *Node) acceptsProposals() bool { return n.isReady() && n.leadership.transferDeadline == 0 }
 
 // acceptLeader runs when a new leader, possibly this replica, becomes known.
@@ -44,7 +46,7 @@ func (n *Node) acceptLeader() {
 }
 
 func (n *Node) announceReadiness() {
-	if n.isLeader() && !n.isReady() && n.delivered.Term == n.state.Term && n.clock.isTrusted && n.leadership.transferDeadline == 0 {
+	if n.isLeader() && !n.isReady() && n.delivered.Term == n.state.Term && n.clock.isTrusted && n.leadership.transferDeadline == 0 && !n.isLoading() {
 		n.leadership.readyTerm = n.state.Term
 		n.announceLeadership()
 	}
@@ -66,9 +68,9 @@ func (n *Node) tickLeader() {
 		n.stepDown("the leadership transfer timed out")
 	case n.isWriteStuck(diskStallTimeout) && n.hasFasterMajority():
 		n.stepDown("the disk is stalled or failing")
-	case deadline == 0 && !n.clock.isTrusted && n.TransferLeadership("") != nil && n.isReady():
+	case deadline == 0 && (!n.clock.isTrusted || n.isLoading()) && n.TransferLeadership("") != nil && n.isReady():
 		// An unready leader stays, since it may be the only one that can bring a
-		// replica with a good clock up to date.
+		// loaded replica with a good clock up to date.
 		n.stepDown("the clock disagrees with the majority")
 	case n.uptime >= n.leadership.heartbeatAt:
 		n.leadership.heartbeatAt = n.uptime + heartbeatInterval
@@ -134,7 +136,7 @@ func (n *Node) TransferLeadership(target string) error {
 func (n *Node) selectSuccessor(target string) (successor string) {
 	for _, name := range n.membership.GetVoters() {
 		peer := n.peers.getPeer(name)
-		isEligible := (target == "" || target == name) && n.isHealthy(peer) && peer.pong.GetClockTrusted()
+		isEligible := (target == "" || target == name) && n.isHealthy(peer) && peer.pong.GetClockTrusted() && !peer.pong.GetLoading()
 		if isEligible && (successor == "" || n.getMatchIndex(name) > n.getMatchIndex(successor)) {
 			successor = name
 		}

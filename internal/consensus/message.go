@@ -117,6 +117,8 @@ func (n *Node) stepPeerMessage(message Message) {
 	case raftpb.MsgPreVote:
 		if n.leader != "" {
 			n.election.ignoredPreVote = request
+		} else if n.uptime < n.election.resultDeadline {
+			return
 		}
 	case raftpb.MsgVote:
 		if request.GetTerm() <= n.recovery.voteBarrier {

@@ -62,7 +62,7 @@ type Limits struct {
 	CachedBytes int64
 	// RetainedBytes of entries always stay on disk. The default is 64 MiB.
 	RetainedBytes int64
-	// MaxRetainedBytes stay on a leader's disk to spare a lagging follower a
+	// MaxRetainedBytes stay on disk to spare a lagging member a
 	// snapshot, and more during one (see computeRetentionLimit). The default is 2 GiB.
 	MaxRetainedBytes int64
 }
@@ -77,7 +77,7 @@ func (l Limits) withDefaults() Limits {
 }
 
 // NodeConfig configures a Node. The fields that it shares with GroupConfig and
-// HostConfig have the same meaning, and only Limits has a default.
+// HostConfig have the same meaning, and only Limits and IsLoading have defaults.
 type NodeConfig struct {
 	Name          string
 	Group         GroupID
@@ -87,6 +87,7 @@ type NodeConfig struct {
 	ForceRecovery bool
 	Limits        Limits
 	Clock         func() Instant
+	IsLoading     func() bool
 	// Seed is the source of all randomness. It must differ at every start.
 	Seed   uint64
 	Logger *slog.Logger
@@ -206,6 +207,10 @@ func (n *Node) Tick() {
 	n.uptime += min(elapsed, maxTickCredit)
 	n.detector.decayPeak(min(elapsed, maxTickCredit))
 	n.detector.recordInterval(elapsed, TickInterval)
+	if n.isLoading() {
+		// Loading takes every core, and says nothing about later delays.
+		n.detector.peakDelay = initialPeakDelay
+	}
 	n.lastTickAt, n.storage.readBackBytes = now.Monotonic, 0
 
 	n.adoptNewGeneration()

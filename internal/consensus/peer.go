@@ -99,6 +99,7 @@ func (n *Node) sendPings() {
 
 func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consensuspb.Ping) {
 	now := n.config.Clock()
+	// A vote whose write has failed is not worth waiting for.
 	pong := &consensuspb.Pong{
 		PingIncarnation:      request.GetIncarnation(),
 		PingSequence:         ping.GetSequence(),
@@ -107,6 +108,8 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 		LastIndex:            n.last.Index,
 		LastTerm:             n.last.Term,
 		Candidate:            n.role == raft.StateCandidate,
+		VoteUnsynced:         n.isVoteUnsynced() && n.writes.retryAt == 0,
+		Loading:              n.isLoading(),
 		Leading:              n.isLeader(),
 		WallUnixNanoseconds:  now.WallUnixNanoseconds,
 		ClockStepNanoseconds: int64(n.clock.measureStep(now.getWallOrigin())),

@@ -86,7 +86,8 @@ func (n *Node) Status() Status {
 
 func (n *Node) getMemberStatus(name string) MemberStatus {
 	status := MemberStatus{Name: name, Learner: !isVoter(n.newestMembership, name)}
-	if peer := n.peers.getPeer(name); name == n.name {
+	peer := n.peers.getPeer(name)
+	if name == n.name {
 		status.RecoveryState, status.LastIndex = n.recovery.state, n.last.Index
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
 		status.ClockStep = n.clock.step
@@ -94,6 +95,9 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 		status.RecoveryState, status.LastIndex = peer.getRecoveryState(), peer.pong.GetLastIndex()
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
+	}
+	if status.RecoveryState == RecoveryActive && peer.pong.GetLoading() {
+		status.RecoveryState = RecoveryCatchingUp
 	}
 	return status
 }

@@ -215,7 +215,7 @@ func (n *Node) trimLog() {
 	if !isWorthCompacting() {
 		return
 	}
-	index = min(index, max(n.findSlowestFollowerIndex(), storage.findTailStart(n.computeRetentionLimit())))
+	index = min(index, max(n.findSlowestMemberIndex(), storage.findTailStart(n.computeRetentionLimit())))
 	if !isWorthCompacting() {
 		return
 	}
@@ -226,10 +226,16 @@ func (n *Node) trimLog() {
 	})
 }
 
-// findSlowestFollowerIndex returns the highest base that forces no new snapshot on a follower.
-func (n *Node) findSlowestFollowerIndex() uint64 {
+// findSlowestMemberIndex returns the highest base that forces no new snapshot on a member. A follower
+// keeps as much as a leader: if it is elected, it may commit nothing until that member has caught up.
+func (n *Node) findSlowestMemberIndex() uint64 {
 	slowest := n.last.Index
 	if !n.isLeader() {
+		for _, name := range n.peers.otherMembers {
+			if index := n.peers.getPeer(name).pong.GetLastIndex(); index >= n.storage.base.Index {
+				slowest = min(slowest, index)
+			}
+		}
 		return slowest
 	}
 	n.visitProgress(func(_ uint64, progress tracker.Progress) {

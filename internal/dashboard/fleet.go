@@ -114,7 +114,8 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 		cells = append(cells, page.Cells...)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			break
 		}
 	}

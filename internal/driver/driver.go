@@ -58,6 +58,12 @@ type Driver interface {
 	Start(ctx context.Context, job Job) (Instance, error)
 }
 
+// Preparing is a [Driver] that can do part of a start ahead of a move.
+type Preparing interface {
+	// PrepareStart shortens a later Start in the same directories, which hold a pre-copy. It changes only Job.ScratchDirectory.
+	PrepareStart(job Job)
+}
+
 // Job describes one instance. The agent creates its directories before Start,
 // except for those of scratch files and logs, and removes them all after Instance.Stop.
 type Job struct {
@@ -95,6 +101,10 @@ type Host interface {
 	// GetLeaseExpiry returns the time from which no process of the job may run,
 	// even if the agent has stalled. A later call may extend it. It does not block.
 	GetLeaseExpiry() time.Time
+	// GetTask returns the task's present record, whose spec an update may have changed since the start.
+	GetTask() *ledgerpb.Task
+	// GetLedgerTime returns the time of the spec's deadline, in Unix milliseconds. The host's wall clock may be wrong.
+	GetLedgerTime() int64
 	// NotifyExit reports that the job has ended by itself. The driver calls it
 	// at most once, after the last process is gone and the final outputs are
 	// staged. It does not block.
@@ -155,12 +165,6 @@ type Imaging interface {
 	DescribeImage() (image *ledgerpb.Image, failure string)
 }
 
-// RecordFollower is an Instance that depends on its task's current record.
-type RecordFollower interface {
-	// SetRecord is called before each Pause.
-	SetRecord(task *ledgerpb.Task)
-}
-
 // Usage is what one instance has used of its host.
 type Usage struct {
 	// Age is the time from the start of the instance to this measurement.
@@ -171,6 +175,8 @@ type Usage struct {
 	PeakMemoryBytes int64
 	// EngineTime is the part of CPUTime that the kernel of process mode has taken.
 	EngineTime time.Duration
+	// PrecedesGrant is set if the present power share and core limit had not taken effect at this measurement.
+	PrecedesGrant bool
 }
 
 // Metered is an [Instance] whose draw depends on what its job does. Its methods

@@ -8,10 +8,16 @@
 package fault
 
 import (
+	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // State is the set of faults in force in one process. The zero value has none.
@@ -68,4 +74,73 @@ func (i *Injector) Now() time.Time {
 		return time.Now()
 	}
 	return time.Now().Round(0).Add(i.current.Load().ClockOffset)
+}
+
+// CheckWrite returns an error that wraps syscall.ENOSPC while State.DiskFull is set. Call it before a disk write.
+func (i *Injector) CheckWrite() error {
+	if i != nil && i.current.Load().DiskFull {
+		return fmt.Errorf("injected fault: %w", syscall.ENOSPC)
+	}
+	return nil
+}
+
+// DelaySync blocks for State.SyncDelay. Call it before a disk sync.
+func (i *Injector) DelaySync() {
+	if i == nil {
+		return
+	}
+	start := time.Now()
+	for version := i.current.Load(); time.Since(start) < version.SyncDelay; version = i.current.Load() {
+		select {
+		case <-version.replaced:
+		case <-time.After(version.SyncDelay - time.Since(start)):
+		}
+	}
+}
+
+// WrapFS returns a filesystem that calls CheckWrite and DelaySync.
+func (i *Injector) WrapFS(inner vfs.FS) vfs.FS {
+	if i == nil {
+		return inner
+	}
+	return errorfs.Wrap(inner, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch operation.Kind {
+		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
+			return i.CheckWrite()
+		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
+			i.DelaySync()
+		}
+		return nil
+	}))
+}
+
+// minBulkWriteBytes separates the writes that carry chunks from a transfer's control messages.
+const minBulkWriteBytes = 8 << 10
+
+// WrapTransfer returns a connection that inverts one byte in every second write of
+// chunks while State.CorruptTransfers is set. Wrap above TLS: the damage then
+// passes its authentication, as that of a faulty memory does, and only the chunks'
+// digests can reveal it.
+func (i *Injector) WrapTransfer(inner net.Conn) net.Conn {
+	if i == nil {
+		return inner
+	}
+	return corruptingConn{inner, i}
+}
+
+type corruptingConn struct {
+	net.Conn
+	injector *Injector
+}
+
+func (c corruptingConn) Write(data []byte) (int, error) {
+	if len(data) >= minBulkWriteBytes && c.injector.current.Load().CorruptTransfers && c.injector.bulkWriteCount.Add(1)%2 == 1 {
+		data = slices.Clone(data)
+		data[len(data)/2] ^= 0xff
+	}
+	return c.Conn.Write(data)
+}
+
+func (i *Injector) getCounters() Counters {
+	return Counters{CorruptedWrites: (i.bulkWriteCount.Load() + 1) / 2}
 }

@@ -28,7 +28,7 @@ type Cell struct {
 	// Transfers are those that the cell sent.
 	Transfers []*Transfer
 
-	bookings []*booking
+	reservations []*reservationSpan
 }
 
 // CellVersion is a cell's record with the commit that wrote it.
@@ -37,19 +37,19 @@ type CellVersion struct {
 	CellRecord
 }
 
-// booking is the reservation that one revision of a task holds on one cell, from its commit until the next one.
-type booking struct {
+// reservationSpan is the reservation that one revision of a task holds on one cell, from its commit until the next one.
+type reservationSpan struct {
 	From, Until Position
 	Segments    []Segment
 }
 
 // cellItem has Cell and at most one other field set.
 type cellItem struct {
-	Cell     string
-	Version  *CellVersion
-	Meter    *Meter
-	Transfer *Transfer
-	Booking  *booking
+	Cell        string
+	Version     *CellVersion
+	Meter       *Meter
+	Transfer    *Transfer
+	Reservation *reservationSpan
 }
 
 func (c *checker) assembleCell(items []*cellItem) *Cell {
@@ -64,10 +64,10 @@ func (c *checker) assembleCell(items []*cellItem) *Cell {
 			meters = append(meters, item.Meter)
 		case item.Transfer != nil:
 			cell.Transfers = append(cell.Transfers, item.Transfer)
-		case item.Booking != nil:
-			cell.bookings = append(cell.bookings, item.Booking)
-			from, until := item.Booking.From.Time+ledgerResolution, item.Booking.Until.Time+ledgerResolution
-			for _, segment := range item.Booking.Segments {
+		case item.Reservation != nil:
+			cell.reservations = append(cell.reservations, item.Reservation)
+			from, until := item.Reservation.From.Time+ledgerResolution, item.Reservation.Until.Time+ledgerResolution
+			for _, segment := range item.Reservation.Segments {
 				if start, end := max(segment.Start, from), min(segment.End, until); start < end {
 					deltas = append(deltas, Step{start, segment.Load}, Step{end, Load{}.Add(segment.Load, -1)})
 				}
@@ -126,7 +126,7 @@ func (c *checker) checkLimit(cell *Cell, source string, limit Curve) {
 	}
 }
 
-// stateChange is one part of a commit: a new limit, or a booking that begins (sign 1) or ends (sign -1).
+// stateChange is one part of a commit: a new limit, or a reservation that begins (sign 1) or ends (sign -1).
 type stateChange struct {
 	Position
 	limit    *CellVersion
@@ -141,8 +141,8 @@ func (c *checker) checkCommittedStates(cell *Cell) {
 	for _, version := range cell.Versions {
 		changes = append(changes, stateChange{Position: version.Position, limit: version})
 	}
-	for _, booking := range cell.bookings {
-		changes = append(changes, stateChange{booking.From, nil, booking.Segments, 1}, stateChange{booking.Until, nil, booking.Segments, -1})
+	for _, reservation := range cell.reservations {
+		changes = append(changes, stateChange{reservation.From, nil, reservation.Segments, 1}, stateChange{reservation.Until, nil, reservation.Segments, -1})
 	}
 	slices.SortStableFunc(changes, func(a, b stateChange) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	var deltas []Step
@@ -173,7 +173,8 @@ func addDelta(deltas []Step, at time.Duration, load Load, sign int64) []Step {
 	if !found {
 		deltas = slices.Insert(deltas, index, Step{Start: at})
 	}
-	if deltas[index].Load = deltas[index].Add(load, sign); deltas[index].Load == (Load{}) {
+	deltas[index].Load = deltas[index].Add(load, sign)
+	if deltas[index].Load == (Load{}) {
 		return slices.Delete(deltas, index, index+1)
 	}
 	return deltas

@@ -225,7 +225,8 @@ func (c *checker) checkRun() {
 		run.Outages, allOutages = append(run.Outages, outages), append(allOutages, outages...)
 	}
 	for _, publication := range run.Publications {
-		if publication.Committed > extendPastOutages(allOutages, publication.Sent+GracePeriod) {
+		// The history cannot list an outage that ended before its own start.
+		if publication.Committed > extendPastOutages(allOutages, max(0, publication.Sent)+GracePeriod) {
 			c.findings.add(RuleLatePublication, publication.Sent, "simulator", "a publication for %d cells took %v to commit",
 				publication.CellCount, publication.Committed-publication.Sent)
 		}

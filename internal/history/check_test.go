@@ -214,6 +214,7 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 			f.cutLimit(30 * second)
 			f.addKill(29*second, 35*second+ledgerResolution, "server-0", "server-1")
 		},
+		"publication from before the history":  func(f *fixture) { f.others = []Record{{Publications: []Publication{{-7 * second, second, 1}}}} },
 		"read concurrent with a commit is old": func(f *fixture) { f.calls[2] = newCall(MethodGet, 10*second, f.job[0]) },
 		"deadline passes without a quorum": func(f *fixture) {
 			f.deferred[1].Position = newPosition(38 * second)
@@ -301,6 +302,9 @@ var violatingHistories = []struct {
 	{RuleMeteredOverLimit, "power without a quorum", func(f *fixture) {
 		f.meters = append(f.meters, Meter{9 * second, "p1-c1", lowLimit, Load{300_000, 300_000}})
 		f.addKill(0, 60*second, "server-0", "server-1")
+	}},
+	{RuleLatePublication, "slow commit after the history's start", func(f *fixture) {
+		f.others = []Record{{Publications: []Publication{{-7 * second, 5*second + time.Millisecond, 1}}}}
 	}},
 	{RuleLatePublication, "slow commit", func(f *fixture) { f.others = []Record{{Publications: []Publication{{second, 7 * second, 1}}}} }},
 

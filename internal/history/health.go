@@ -57,7 +57,8 @@ func (h *healthIndex) addRecord(position Position, record CellRecord) {
 		shard.readyByPlatform[cell.platform]++
 	} else if oldState == CellReady {
 		counts.cellCount--
-		if shard.readyByPlatform[cell.platform]--; shard.readyByPlatform[cell.platform] == 0 {
+		shard.readyByPlatform[cell.platform]--
+		if shard.readyByPlatform[cell.platform] == 0 {
 			delete(shard.readyByPlatform, cell.platform)
 		}
 	}
@@ -72,6 +73,12 @@ func (h *healthIndex) getCell(name string, at Position) (state, platform string)
 		return "", ""
 	}
 	return findValue(cell.states, at.Sequence), cell.platform
+}
+
+// GetPlatform returns the platform of the named cell, or "".
+func (r *Run) GetPlatform(cellName string) string {
+	_, platform := r.health.getCell(cellName, Position{})
+	return platform
 }
 
 func (h *healthIndex) countReady(at Position) readyCounts {

@@ -122,7 +122,7 @@ func (t *taskChecker) report(rule Rule, at time.Duration, format string, argumen
 func (c *checker) checkTasks(items []*taskItem) {
 	for _, group := range groupItems(items, (*taskItem).getKey) {
 		task := assembleTask(group)
-		c.addBookings(task)
+		c.addReservations(task)
 		predatesRun := len(task.Revisions) > 0 && task.Revisions[0].Sequence == 0
 		if c.run.IsShared && (task.FirstSubmit == nil || predatesRun) {
 			continue
@@ -141,19 +141,67 @@ func (c *checker) checkTasks(items []*taskItem) {
 	}
 }
 
-// addBookings hands the reservations of each revision to their cells.
-func (c *checker) addBookings(task *Task) {
+// addReservations hands the reservations of each revision to their cells.
+func (c *checker) addReservations(task *Task) {
 	for index, revision := range task.Revisions {
 		until := Position{Sequence: math.MaxUint64, Time: Never}
 		if index+1 < len(task.Revisions) {
 			until = task.Revisions[index+1].Position
 		}
-		addBooking := func(cell string, segments []Segment) {
+		addReservation := func(cell string, segments []Segment) {
 			if len(segments) > 0 {
-				c.addCellItem(&cellItem{Cell: cell, Booking: &booking{revision.Position, until, segments}})
+				c.addCellItem(&cellItem{Cell: cell, Reservation: &reservationSpan{revision.Position, until, segments}})
 			}
 		}
-		addBooking(revision.Cell, revision.Reservation)
-		addBooking(revision.MoveTarget, revision.MoveReservation)
+		addReservation(revision.Cell, revision.Reservation)
+		addReservation(revision.MoveTarget, revision.MoveReservation)
 	}
+}
+
+// stuckTimeout is how long past its due time a step may take before it is an anomaly.
+const stuckTimeout = 10 * time.Second
+
+// findAnomalies reports calls and jobs that failed or stopped progressing although nothing was injected that explains it.
+func (t *taskChecker) findAnomalies() {
+	for _, call := range t.Calls {
+		isStuck := call.Code == CodeUnanswered && call.Server == "" && !slices.ContainsFunc(t.run.Outages, func(outages []Interval) bool {
+			return slices.ContainsFunc(outages, Interval{call.Invoked, call.Returned}.Overlaps)
+		})
+		if isStuck || call.Code == "Internal" || call.Code == "Unknown" {
+			t.report(RuleFailedCall, call.Invoked, "%s ended after %v with %s: %s", call.Method, call.Returned-call.Invoked, call.Code, call.Message)
+		}
+	}
+	end := t.run.End.Time
+	last := t.GetRevisionAt(end)
+	if last == nil {
+		return
+	}
+	request := t.FirstSubmit.Request
+	isDisturbed := t.isDisturbed(Interval{t.Revisions[0].Time, end})
+	// A synthetic job never fails by itself. It may run out of time after a delay, and checkLoss judges a lost checkpoint.
+	ranOutOfTime := last.Time+request.Duration > request.Deadline && (isDisturbed || t.wasShed())
+	switch {
+	case last.State == StateFailed && !ranOutOfTime && !last.hasLostCheckpoint():
+		t.report(RuleFailedTask, last.Time, "the task failed on %s: %s", last.Cell, last.Failure)
+	case isDisturbed:
+	case !last.IsFinished() && request.Deadline+stuckTimeout < end:
+		t.report(RuleStuckTask, request.Deadline, "the task is %s on %q, %v after its deadline", last.State, last.Cell, end-request.Deadline)
+	case last.IsStarted() && t.findIssuer(last.Epoch).Time+stuckTimeout < end && request.StateBytes == 0 &&
+		findFirst(t.Events, func(event *JobEvent) bool { return event.Epoch == last.Epoch }) == nil:
+		t.report(RuleStuckTask, last.Time, "%s never started the instance of epoch %d", last.Cell, last.Epoch)
+	}
+}
+
+// isDisturbed reports whether a fault affected the task's shard or one of its cells during the interval.
+func (t *taskChecker) isDisturbed(during Interval) bool {
+	return slices.ContainsFunc(t.Revisions, func(revision *Revision) bool {
+		return t.run.hasFault(revision.Cell, during) || slices.ContainsFunc(t.run.getOutages(revision.Shard), during.Overlaps)
+	})
+}
+
+// wasShed reports whether the task lost power to a lower limit or to a task of higher priority.
+func (t *taskChecker) wasShed() bool {
+	return slices.ContainsFunc(t.Revisions, func(revision *Revision) bool {
+		return revision.Decision.Reason == "REASON_CODE_LIMIT_REDUCED" || revision.Decision.Reason == "REASON_CODE_PREEMPTED"
+	})
 }

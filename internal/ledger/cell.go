@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -97,7 +99,7 @@ func IsSchedulable(cell *ledgerpb.Cell) bool {
 // ComputeCustomerLimits returns the cell's capacity, and its limits less its safety
 // share. A limit below the safety share leaves customers zero.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
-	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
+	limits, capacity := make([]timeline.Limit, len(cell.Limits)), getReservableCapacity(cell)
 	for index, step := range cell.Limits {
 		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{
 			Power: max(0, step.Power-cell.Telemetry.GetSafetyPower()),
@@ -173,4 +175,38 @@ func readRecords[R any](ids IDSet, read func(id uint64) R) iter.Seq[R] {
 // GuessPlatform returns "p3" for "p3-c7", and "" for a name without a hyphen. Cells need not follow that convention.
 func GuessPlatform(cellName string) string {
 	return cellName[:max(0, strings.LastIndexByte(cellName, '-'))]
+}
+
+// IsQuarantined reports whether the cell is faulty although it sends heartbeats. No invariant
+// depends on a quarantine, so a replica that does not know the field applies the same transactions.
+func IsQuarantined(cell *ledgerpb.Cell) bool { return cell.GetQuarantine() != nil }
+
+// HasDiskFault reports whether the cell is quarantined until its agent finds that its disk works.
+func HasDiskFault(cell *ledgerpb.Cell) bool {
+	return IsQuarantined(cell) && cell.Quarantine.ExpiresAt == 0
+}
+
+// GetRetiredCellKey returns the key of the setting that keeps telemetry from creating a retired cell again.
+func GetRetiredCellKey(cellName string) string { return "retired/" + cellName }
+
+// excludeMaintenance returns limits without power and heat during each of windows. It may modify limits.
+func excludeMaintenance(limits []timeline.Limit, windows []*ledgerpb.MaintenanceWindow) []timeline.Limit {
+	if len(limits) == 0 {
+		return limits
+	}
+	// splitAt returns the index of a step that starts at time, or of the first step if that starts later.
+	splitAt := func(time int64) int {
+		index, isFound := slices.BinarySearchFunc(limits, time, func(limit timeline.Limit, time int64) int { return cmp.Compare(limit.Start, time) })
+		if !isFound && index > 0 {
+			limits = slices.Insert(limits, index, timeline.Limit{Start: time, Load: limits[index-1].Load})
+		}
+		return index
+	}
+	for _, window := range windows {
+		first := splitAt(window.Start)
+		for index, end := first, splitAt(window.End); index < end; index++ {
+			limits[index].Load.Power, limits[index].Load.Heat = 0, 0
+		}
+	}
+	return limits
 }

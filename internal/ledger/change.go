@@ -187,7 +187,7 @@ func (s *State) install(change *Change) {
 	}
 	if len(change.Settings) > 0 {
 		s.slotFence, _ = binary.Uvarint(s.Setting(SlotFenceKey).GetValue())
-		s.isReconciling = s.Setting(ReconcilingKey) != nil
+		s.restoreSequence = s.Setting(ReconcilingKey).GetRevision()
 	}
 	s.policy = cmp.Or(change.Policy.New, s.policy)
 }
@@ -210,7 +210,7 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
 		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {
-		cell.capacity = GetCapacity(record)
+		cell.capacity = getReservableCapacity(record)
 		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 	}
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -25,4 +27,69 @@ func GetCheckpointMode(spec *ledgerpb.Spec) umbrav1.CheckpointMode {
 		return spec.CheckpointMode
 	}
 	return CheckpointModes[spec.Exec.Env[CheckpointModeVariable]]
+}
+
+// MinCheckpointPeriod bounds the transactions that one task causes without a further request, in milliseconds.
+const MinCheckpointPeriod = 1_000
+
+// GetCheckpointPeriod returns the time between two periodic checkpoints of the task, or 0 if it has no interval.
+func GetCheckpointPeriod(task *ledgerpb.Task) int64 {
+	if task.CheckpointInterval == 0 {
+		return 0
+	}
+	return max(task.CheckpointInterval, MinCheckpointPeriod)
+}
+
+const (
+	// ProcessFilesDirectory is where the state tree of a job with [HasProcessLayout] has its working directory.
+	ProcessFilesDirectory = "files"
+	// ImageOverheadBytes is what an image may hold beyond the job's memory_bytes.
+	ImageOverheadBytes = 32 << 20
+	// rerunMargin, in milliseconds, allows for a restart and for the planner's own margins.
+	rerunMargin = 30_000
+)
+
+// HasProcessLayout reports whether the task was admitted in process mode. Its state tree keeps that layout if it leaves the mode.
+func HasProcessLayout(spec *ledgerpb.Spec) bool {
+	return spec.GetCheckpointMode() == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+}
+
+// GetPresentMode is GetCheckpointMode, except for a task that has left process mode.
+func GetPresentMode(task *ledgerpb.Task) umbrav1.CheckpointMode {
+	if task.EngineFault.GetLeavesEngine() {
+		return umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	}
+	return GetCheckpointMode(task.Spec)
+}
+
+// CanSaveAtAnyTime reports whether the job can resume from states that it has not chosen.
+func CanSaveAtAnyTime(task *ledgerpb.Task) bool {
+	mode := GetPresentMode(task)
+	return mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC || mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+}
+
+// GetCheckpointBytes returns the most data that the state tree of one of the job's checkpoints restores.
+func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
+	if HasProcessLayout(spec) {
+		return spec.StateBytes + spec.MemoryBytes + ImageOverheadBytes
+	}
+	return spec.StateBytes
+}
+
+// ComputeLastRerunTime returns the last time at which a job can begin its whole duration, and half as much again, and meet its deadline.
+func ComputeLastRerunTime(spec *ledgerpb.Spec) int64 {
+	return spec.Deadline - spec.Duration - spec.Duration/2 - rerunMargin
+}
+
+// CanRestoreImages reports whether a cell with the engine target, which may be nil, can restore what one with origin has saved.
+func CanRestoreImages(target, origin *ledgerpb.Engine) bool {
+	if target.GetId() == origin.Id {
+		return true
+	}
+	lacksFeature := func(feature string) bool {
+		_, isPresent := slices.BinarySearch(target.CpuFeatures, feature)
+		return !isPresent
+	}
+	return target.GetVersion() == origin.Version && target.GetSystemDigest() == origin.SystemDigest &&
+		len(origin.Executables) > 0 && slices.Contains(target.GetExecutables(), origin.Executables[0]) && !slices.ContainsFunc(origin.CpuFeatures, lacksFeature)
 }

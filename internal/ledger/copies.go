@@ -18,8 +18,8 @@ func (s *State) CountRequiredCopies() (copyCount, platformCount int) {
 	return min(RequiredCopies, s.countEligibleCells()), min(RequiredPlatforms, len(s.durableCellCounts))
 }
 
-// countEligibleCells returns how many cells could hold a copy. Lost cells lower
-// the count only while they are at most half of those in service: more than that
+// countEligibleCells returns how many cells could hold a copy. Cells that are lost or in maintenance
+// lower the count only while they are at most half of those in service: more than that
 // is an outage, during which a version with few copies must not replace one with
 // three. An operator drains a cell that will not return.
 func (s *State) countEligibleCells() int {
@@ -28,7 +28,7 @@ func (s *State) countEligibleCells() int {
 	}
 	inServiceCount := 0
 	for cell := range s.Cells("") {
-		if cell.Record.Agent != nil && !IsEvacuating(cell.Record) {
+		if cell.Record.Agent != nil && !IsLeavingService(cell.Record) && !cell.Record.Telemetry.GetDegraded() {
 			inServiceCount++
 			if inServiceCount > 2*s.durableCellCount && inServiceCount >= RequiredCopies {
 				break
@@ -40,6 +40,9 @@ func (s *State) countEligibleCells() int {
 	}
 	return s.durableCellCount
 }
+
+// IsLeavingService reports whether an operator has drained the cell for an indefinite time, as opposed to a maintenance window.
+func IsLeavingService(cell *ledgerpb.Cell) bool { return cell.Draining && !cell.DrainsForMaintenance }
 
 // IsCurrent reports whether the replica's cell still has the disk on which it was designated.
 func (s *State) IsCurrent(replica *ledgerpb.Replica) bool {

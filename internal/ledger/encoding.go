@@ -82,7 +82,7 @@ func (s *State) Compact(tasks []EncodedTask) {
 }
 
 func encodeTransaction(transaction *ledgerpb.Transaction, buffer []byte) {
-	if slices.ContainsFunc(transaction.Tasks, hasUnorderedEntries) {
+	if slices.ContainsFunc(transaction.Tasks, hasUnorderedEntries) || hasUnorderedEntries(transaction.RequeuedTask) {
 		// Only a string that is not UTF-8 fails, and the generated code accepts that.
 		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(transaction); err == nil && len(encoded) == len(buffer) {
 			copy(buffer, encoded)
@@ -102,7 +102,110 @@ func encodeTask(task *ledgerpb.Task) EncodedTask {
 	return EncodedTask{task.Id, task, string(encodedTasks.ScanNext())}
 }
 
-// hasUnorderedEntries reports whether the generated code would encode task in map order.
+// hasUnorderedEntries reports whether the generated code would encode task, which may be nil, in map order.
 func hasUnorderedEntries(task *ledgerpb.Task) bool {
-	return len(task.Spec.GetLabels()) > 1 || len(task.Spec.GetExec().GetEnv()) > 1
+	spec := task.GetSpec()
+	return max(len(spec.GetLabels()), len(spec.GetExec().GetEnv()), len(spec.GetExec().GetSecrets())) > 1
+}
+
+// The numbers of the fields that are read or written without their message, named MessageField.
+// A test of package store checks them against the descriptors.
+const (
+	BatchFormatVersionField protowire.Number = 1
+	BatchTransactionsField  protowire.Number = 3
+	TransactionTasksField   protowire.Number = 3
+	TaskIDField             protowire.Number = 1
+	TaskTenantField         protowire.Number = 2
+	TaskRequestIDField      protowire.Number = 3
+	TaskSpecField           protowire.Number = 4
+	TaskStatusField         protowire.Number = 6
+	SpecInputsField         protowire.Number = 13
+)
+
+// FindNumber reads a varint field of an encoded message, and skips the fields before it.
+func FindNumber(message []byte, field protowire.Number) (value uint64, found bool) {
+	for len(message) > 0 {
+		number, _, fieldBytes := protowire.ConsumeField(message)
+		if fieldBytes < 0 {
+			break
+		}
+		if number == field {
+			value, _ = protowire.ConsumeVarint(message[protowire.SizeTag(number):])
+			return value, true
+		}
+		message = message[fieldBytes:]
+	}
+	return 0, false
+}
+
+// taskParts has storage for the parts that every unfinished task has.
+type taskParts struct {
+	task     ledgerpb.Task
+	spec     ledgerpb.Spec
+	decision ledgerpb.Decision
+	segments [1]*ledgerpb.Segment
+}
+
+// decodeTask decodes into p, which is zero.
+func (p *taskParts) decodeTask(encoded []byte) (*ledgerpb.Task, error) {
+	p.task.Spec = &p.spec
+	p.task.Decision = &p.decision
+	p.task.Reservation = p.segments[:0]
+	err := p.task.UnmarshalVT(encoded)
+	if p.task.Status == ledgerpb.Status_STATUS_FORWARDED && p.decision.SizeVT() == 0 {
+		p.task.Decision = nil
+	}
+	return &p.task, err
+}
+
+func (p *taskParts) decodeLiveTask(encoded string) *ledgerpb.Task {
+	task, err := p.decodeTask(viewBytes(encoded))
+	if err != nil {
+		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
+	}
+	return task
+}
+
+// DecodeExcept merges encoded into message, except for the repeated message field
+// with the given number. It appends the encodings of that field to elements.
+func DecodeExcept(message interface{ UnmarshalVT([]byte) error }, encoded []byte, number protowire.Number, elements [][]byte) ([][]byte, error) {
+	// others starts at the first field that was not yet merged.
+	others := encoded
+	for len(encoded) > 0 {
+		fieldNumber, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		if fieldNumber == number && wireType == protowire.BytesType {
+			if err := message.UnmarshalVT(others[:len(others)-len(encoded)]); err != nil {
+				return nil, err
+			}
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			element, _ := protowire.ConsumeBytes(encoded[tagLength:])
+			elements, others = append(elements, element), encoded[length:]
+		}
+		encoded = encoded[length:]
+	}
+	return elements, message.UnmarshalVT(others)
+}
+
+// DecodeTransaction decodes a transaction that is about to be applied, with few
+// allocations. It appends the unfinished tasks to liveTasks, for Compact. Call RestoreSpecs before Apply.
+func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*ledgerpb.Transaction, []EncodedTask, error) {
+	transaction := s.NewTransaction()
+	encodedTasks, err := DecodeExcept(transaction, encoded, TransactionTasksField, make([][]byte, 0, 1))
+	for _, encodedTask := range encodedTasks {
+		task, err := s.tasks.parts.Allocate(s.KeepsTasksDecoded()).decodeTask(encodedTask)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !HasSpec(encodedTask) {
+			task.Spec = nil
+		}
+		transaction.Tasks = append(transaction.Tasks, task)
+		if task.Spec != nil && !IsFinished(task) && isCompactable(task, encodedTask) {
+			liveTasks = append(liveTasks, EncodedTask{task.Id, task, string(encodedTask)})
+		}
+	}
+	return transaction, liveTasks, err
 }

@@ -24,9 +24,16 @@ import (
 // unboundedMemory is the capacity of a cell whose agent declares none.
 const unboundedMemory = 1 << 60
 
-// GetCapacity returns the footprint that the cell has room for.
+// GetCapacity returns the footprint that fits on the cell.
 func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
 	return timeline.Load{Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), Storage: cell.Agent.GetStorageBytes(), Slots: MaxTasksPerCell}
+}
+
+// getReservableCapacity is GetCapacity less the storage that unpacked inputs take.
+func getReservableCapacity(cell *ledgerpb.Cell) timeline.Load {
+	capacity := GetCapacity(cell)
+	capacity.Storage = max(0, capacity.Storage-cell.Agent.GetUnpackedBytes())
+	return capacity
 }
 
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
@@ -37,11 +44,12 @@ func (c *Cell) GetVacancy() timeline.Load {
 // ComputeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
 func ComputeReservedBytes(spec *ledgerpb.Spec) int64 {
-	byteCount := 2 * GetCheckpointBytes(spec)
-	for _, input := range spec.Inputs {
-		byteCount += input.SizeBytes
-	}
-	return byteCount
+	return 2*GetCheckpointBytes(spec) + SumInputBytes(spec)
+}
+
+// ComputeReservedBytesWithPoints is ComputeReservedBytes for a job that has a recovery point besides its acknowledged version.
+func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
+	return ComputeReservedBytes(spec) + GetCheckpointBytes(spec)
 }
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
@@ -239,4 +247,13 @@ func (c *Cell) checkWindow(now int64, grant timeline.Grant) error {
 func describeShortfall(cell *Cell, time int64, shortfall timeline.Shortfall) error {
 	return fmt.Errorf("cell %q at time %d: %v requested=%d available=%d: %w",
 		cell.Name, time, shortfall.Resource, shortfall.Requested, shortfall.Available, ErrOvercommitted)
+}
+
+// SumInputBytes returns the size of the job's inputs.
+func SumInputBytes(spec *ledgerpb.Spec) int64 {
+	var byteCount int64
+	for _, input := range spec.Inputs {
+		byteCount += input.SizeBytes
+	}
+	return byteCount
 }

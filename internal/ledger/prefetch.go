@@ -11,6 +11,8 @@ const (
 	PrefetchCount = prefetch.ChunkLength
 	// prefetchedSteps of a timeline cover most changes. The processor foresees a longer scan by itself.
 	prefetchedSteps = 8
+	// prefetchedIDs of a cell's tasks are the oldest, which exit first.
+	prefetchedIDs = 64
 )
 
 // PrefetchKeys holds the hashes under which the indexes have the tasks that are about to change.
@@ -82,6 +84,7 @@ func (s *State) PrefetchIndexes(keys *PrefetchKeys) {
 	prefetch.Structs(cells)
 	for _, cell := range cells {
 		cell.Timeline.Prefetch(prefetchedSteps)
+		prefetch.Slice(cell.taskIDs[:min(len(cell.taskIDs), prefetchedIDs)])
 	}
 }
 

@@ -10,12 +10,12 @@ import (
 const AgentProtocol = 2
 
 // GetRequiredProtocol returns the lowest Agent.ProtocolVersion that runs spec as it is meant.
-// An agent of 0.1.0 would ignore an image, a directory, a task's outputs, an array index and secrets.
+// An agent of 0.1.0 would ignore an image, a directory, a task's outputs, an array index, secrets and a stop signal.
 func GetRequiredProtocol(spec *ledgerpb.Spec) uint32 {
 	isNew := func(input *ledgerpb.Input) bool {
 		return input.Task != "" || input.Form != ledgerpb.InputForm_INPUT_FORM_AS_STORED
 	}
-	if len(spec.Exec.GetSecrets()) > 0 || spec.Array != nil && spec.Exec != nil || slices.ContainsFunc(spec.Inputs, isNew) {
+	if len(spec.Exec.GetSecrets()) > 0 || spec.StopSignal != "" || spec.Array != nil && spec.Exec != nil || slices.ContainsFunc(spec.Inputs, isNew) {
 		return AgentProtocol
 	}
 	return 0

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -76,4 +78,22 @@ func EstimateWorkDone(task *ledgerpb.Task, now int64) int64 {
 // ComputeTotalWork returns the work that the task is granted in all.
 func ComputeTotalWork(task *ledgerpb.Task) int64 {
 	return task.Spec.Power*task.Spec.Duration + task.ExtraWork
+}
+
+// OverrunGrace is the milliseconds that are added to Spec.MaxDuration, for the start-up of a program that then needs all of it.
+const OverrunGrace = 1_000
+
+// IsOverrunning reports whether the job has used up the run time that it requested,
+// and continues only on capacity that no other task needs.
+func IsOverrunning(task *ledgerpb.Task) bool {
+	spec := task.Spec
+	return spec.MayOverrun && task.WorkDone >= spec.Power*(spec.Duration+OverrunGrace)
+}
+
+// DescribeTimeout returns the failure of a job that is ended because it can get no more run time.
+func DescribeTimeout(spec *ledgerpb.Spec) string {
+	if spec.MayOverrun {
+		return "job did not exit by its deadline"
+	}
+	return fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(spec.MaxDuration)*time.Millisecond)
 }

@@ -86,6 +86,14 @@ func GetReplicationInterval(task *ledgerpb.Task) int64 {
 	return cmp.Or(task.Recovery.GetPartnerInterval(), task.CheckpointInterval)
 }
 
+// GetOnlyReceiver returns the cell to which the move of the task, which may be nil, sends its only copy, or "".
+func GetOnlyReceiver(task *ledgerpb.Task) string {
+	if chain := task.GetMove().GetChain(); len(chain) == 1 {
+		return chain[0]
+	}
+	return ""
+}
+
 // isNewPoint reports whether task records a recovery point that old does not have.
 func isNewPoint(old, task *ledgerpb.Task) bool {
 	return CompareVersions(task.Recovery.GetLastVersion(), old.GetRecovery().GetLastVersion()) > 0
@@ -103,7 +111,7 @@ func checkPoints(old, task *ledgerpb.Task) error {
 	}
 	last, oldLast := task.Recovery.GetLastVersion(), old.GetRecovery().GetLastVersion()
 	switch {
-	case CompareVersions(last, oldLast) < 0, isNewCheckpoint(old, task) && CompareVersions(task.Checkpoint.GetContent(), oldLast) < 0:
+	case CompareVersions(last, oldLast) < 0, IsNewCheckpoint(old, task) && CompareVersions(task.Checkpoint.GetContent(), oldLast) < 0:
 		return fmt.Errorf("a new version precedes the recovery point epoch=%d sequence=%d: %w", oldLast.Epoch, oldLast.Sequence, ErrVersionMismatch)
 	case isNewPoint(old, task) && (!IsStarted(old) || last.Epoch != old.Epoch):
 		return fmt.Errorf("recovery point epoch=%d, current epoch=%d: %w", last.Epoch, old.GetEpoch(), ErrEpochMismatch)

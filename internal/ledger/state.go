@@ -27,6 +27,8 @@ type State struct {
 	sequence  uint64
 	time      int64
 	readCount int64
+	// isLoadingTasks is set while the timelines batch the reservations of LoadStored.
+	isLoadingTasks bool
 
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
@@ -45,9 +47,8 @@ type State struct {
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int
 	durableCellCount  int
-	// slotFence and isReconciling repeat the settings that every submission reads.
-	slotFence     uint64
-	isReconciling bool
+	// slotFence and restoreSequence repeat the settings that every submission reads.
+	slotFence, restoreSequence uint64
 }
 
 // tenantKey is a name that is unique within a tenant.
@@ -150,3 +151,29 @@ func ascendValues[V any](tree *btree.Map[string, V], from string) iter.Seq[V] {
 		tree.Ascend(from, func(_ string, value V) bool { return yield(value) })
 	}
 }
+
+// SlotFenceKey is the setting, on any shard, that holds State.SlotFence as a varint.
+const SlotFenceKey = "slots/fence"
+
+// SlotFence returns the oldest version of the slot table by which a new request may reach this shard.
+func (s *State) SlotFence() uint64 { return s.slotFence }
+
+// transactionBlock is a transaction with storage for the one task that most have.
+type transactionBlock struct {
+	transaction ledgerpb.Transaction
+	tasks       [1]*ledgerpb.Task
+}
+
+// NewTransaction returns an empty transaction from an arena.
+func (s *State) NewTransaction() *ledgerpb.Transaction {
+	block := s.transactions.New()
+	block.transaction.Tasks = block.tasks[:0]
+	return &block.transaction
+}
+
+// KeepsTasksDecoded reports whether a task's record outlives Compact. Such a record must not be in an arena, whose whole block it would keep.
+func (s *State) KeepsTasksDecoded() bool { return s.tasks.keepsDecoded() }
+
+// SetFollower tells whether the state only applies another's transactions. It then reads a task
+// once for each change, so decoded tasks would only lengthen the garbage collector's marking.
+func (s *State) SetFollower(isFollower bool) { s.tasks.isFollower = isFollower }

@@ -8,13 +8,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// cellPartitionCount functions share the cells' part of LoadStored. A long timeline makes that the largest part.
-const cellPartitionCount = 4
+// These numbers of functions share the cells' part of LoadStored, and of EndStoredTasks.
+const cellPartitionCount, timelinePartitionCount = 2, 16
 
-// StoredRecords is a part of the live records of a store.
+// StoredRecords is a part of the live records of a store. The last part has no EncodedTasks.
 type StoredRecords struct {
 	*ledgerpb.Transaction
-	// EncodedTasks, if not nil, is parallel to Tasks. The transaction then has nothing but unfinished tasks that the state lacks.
+	// EncodedTasks, if not nil, is parallel to Tasks. The transaction then has nothing but unfinished tasks that the state lacks,
+	// and those come from a TaskDecoder.
 	EncodedTasks []string
 }
 
@@ -25,21 +26,60 @@ func (r StoredRecords) HasLargeSpec(index int) bool {
 
 // DecodeStoredTask decodes a task with few allocations. Its Spec is nil if the record omits that.
 func DecodeStoredTask(encoded string) (*ledgerpb.Task, error) {
-	task, err := new(taskParts).decodeTask(viewBytes(encoded))
+	return new(taskParts).decodeStoredTask(encoded)
+}
+
+func (p *taskParts) decodeStoredTask(encoded string) (*ledgerpb.Task, error) {
+	task, err := p.decodeTask(viewBytes(encoded))
 	if !HasSpec(viewBytes(encoded)) {
 		task.Spec = nil
 	}
 	return task, err
 }
 
+// TaskDecoder decodes stored tasks into memory that it reuses. The zero value is valid.
+type TaskDecoder struct {
+	parts []taskParts
+	tasks []*ledgerpb.Task
+}
+
+// DecodeTasks is DecodeStoredTask for each of encodedTasks. The next call overwrites the result, except tasks with a large spec.
+func (d *TaskDecoder) DecodeTasks(encodedTasks []string) ([]*ledgerpb.Task, error) {
+	if len(d.parts) < len(encodedTasks) {
+		d.parts = make([]taskParts, len(encodedTasks))
+	}
+	d.tasks = d.tasks[:0]
+	for index, encoded := range encodedTasks {
+		parts := &d.parts[index]
+		if len(encoded) > MaxInlineSpecBytes || !HasSpec(viewBytes(encoded)) {
+			parts = &taskParts{}
+		}
+		*parts = taskParts{}
+		task, err := parts.decodeStoredTask(encoded)
+		if err != nil {
+			return nil, err
+		}
+		d.tasks = append(d.tasks, task)
+	}
+	return d.tasks, nil
+}
+
 // viewBytes returns the bytes of text, for reading only.
 func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // LoadStored is Load, and faster for encoded tasks. runAll must call each of its arguments, in any
-// order or concurrently, and return once all have. They change different indexes. The result has no Encoded.
+// order or concurrently, and return once all have. They change different indexes.
+// The result is nil for encoded tasks, and timelines are then unreadable until EndStoredTasks or other records.
 func (s *State) LoadStored(records StoredRecords, runAll func(...func())) *Change {
 	if records.EncodedTasks == nil {
+		s.EndStoredTasks(runAll)
 		return s.Load(records.Transaction)
+	}
+	if !s.isLoadingTasks {
+		s.isLoadingTasks = true
+		for cell := range s.Cells("") {
+			cell.Timeline.BeginBatch()
+		}
 	}
 	parts := []func(){
 		func() { s.tasks.insertByID(records) },
@@ -49,13 +89,29 @@ func (s *State) LoadStored(records StoredRecords, runAll func(...func())) *Chang
 		parts = append(parts, func() { s.addToCells(records.Tasks, partition) })
 	}
 	runAll(parts...)
-	change := &Change{Transaction: records.Transaction, Tasks: make([]Replacement[ledgerpb.Task], len(records.Tasks))}
-	for index, task := range records.Tasks {
+	for _, task := range records.Tasks {
 		s.replaceTaskStorage(nil, task)
-		change.Tasks[index].New = task
 	}
 	s.sequence, s.time = records.Sequence, records.Time
-	return change
+	return nil
+}
+
+// EndStoredTasks completes the indexes of the encoded tasks that LoadStored has taken, if any.
+func (s *State) EndStoredTasks(runAll func(...func())) {
+	if !s.isLoadingTasks {
+		return
+	}
+	s.isLoadingTasks = false
+	cells := s.sortedCells.Values()
+	var parts []func()
+	for partition := range slices.Chunk(cells, len(cells)/timelinePartitionCount+1) {
+		parts = append(parts, func() {
+			for _, cell := range partition {
+				cell.Timeline.EndBatch()
+			}
+		})
+	}
+	runAll(parts...)
 }
 
 // addToCells counts tasks on the cells of one partition.
@@ -73,10 +129,10 @@ func (s *State) addToCells(tasks []*ledgerpb.Task, partition uint64) {
 
 func (t *taskTable) insertByID(records StoredRecords) {
 	visitWithPrefetch(&t.byID, records.Tasks, func(task *ledgerpb.Task) uint64 { return hashindex.HashNumber(task.Id) }, func(index int, hash uint64) {
-		task, encoded := records.Tasks[index], records.EncodedTasks[index]
-		t.byID.Insert(hash, taskEntry{decoded: task})
-		if !records.HasLargeSpec(index) {
-			t.compact(EncodedTask{task.Id, task, encoded})
+		if records.HasLargeSpec(index) {
+			t.byID.Insert(hash, taskEntry{decoded: records.Tasks[index]})
+		} else {
+			t.byID.Insert(hash, taskEntry{encoded: records.EncodedTasks[index]})
 		}
 	})
 }

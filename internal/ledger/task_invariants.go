@@ -138,7 +138,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 		expectedEpoch = s.GetNextEpoch(old)
 	case wasStarted && task.Cell != old.Cell:
 		expectedEpoch++
-		if task.Cell != old.Move.GetTarget() || !isNewCheckpoint(old, task) && !isHandedOffAsPoint(old, task) {
+		if task.Cell != old.Move.GetTarget() || !IsNewCheckpoint(old, task) && !isHandedOffAsPoint(old, task) {
 			return fmt.Errorf("from %q to %q: %w", old.Cell, task.Cell, ErrUnverifiedTransfer)
 		}
 	case wasStarted && task.Epoch > old.Epoch:
@@ -151,7 +151,8 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	return nil
 }
 
-func isNewCheckpoint(old, task *ledgerpb.Task) bool {
+// IsNewCheckpoint reports whether task has another acknowledged version than old, which may be nil.
+func IsNewCheckpoint(old, task *ledgerpb.Task) bool {
 	return CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) != 0
 }
 
@@ -165,7 +166,7 @@ func ListsNewOutputs(checkpoint, previous *ledgerpb.Checkpoint) bool {
 // adds a checkpoint, and with it outputs.
 func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
 	previous, checkpoint := old.GetCheckpoint(), task.Checkpoint
-	if !isNewCheckpoint(old, task) {
+	if !IsNewCheckpoint(old, task) {
 		if checkpoint.GetOutputCount() != previous.GetOutputCount() {
 			return fmt.Errorf("outputs changed without a checkpoint: %w", ErrMalformed)
 		}

@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"slices"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
@@ -28,6 +31,7 @@ type taskTable struct {
 	pendingEvictions int
 	parts            arena.Arena[taskParts]
 	prefetchedIDs    []uint64
+	isFollower       bool
 }
 
 // taskEntry is only decoded from put until compact, and otherwise decoded only while it is in the cache.
@@ -75,7 +79,7 @@ func (t *taskTable) evictUnreplaced() {
 	t.prefetchedIDs = t.prefetchedIDs[:0]
 }
 
-func (t *taskTable) fitsInCache() bool { return t.byID.Count() <= maxDecodedTasks }
+func (t *taskTable) keepsDecoded() bool { return !t.isFollower && t.byID.Count() <= maxDecodedTasks }
 
 // peek is get for a task that is unlikely to be read again.
 func (t *taskTable) peek(id uint64) *ledgerpb.Task {
@@ -128,15 +132,15 @@ func (t *taskTable) put(task *ledgerpb.Task) {
 
 // compact stores the encoding in place of the task, if that is still what put stored.
 //
-// While the cache can hold every task it keeps the task too, which spares a limit cut
-// from decoding them all. A table that outgrows the cache empties it once.
+// While a leader's cache can hold every task it keeps the task too, which spares a limit cut
+// from decoding them all. Any other table empties its cache once.
 func (t *taskTable) compact(live EncodedTask) {
 	entry := t.findEntry(live.id)
 	if entry == nil || entry.decoded != live.task || entry.encoded != "" {
 		return
 	}
 	entry.encoded = live.encoded
-	if t.fitsInCache() {
+	if t.keepsDecoded() {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
 		return
@@ -160,6 +164,32 @@ func (t *taskTable) listIDs() []uint64 {
 	for partitionIndex := range hashindex.PartitionCount {
 		for id := range t.byRequest.ScanPartition(partitionIndex) {
 			ids = append(ids, *id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// TaskPartitionCount is the number of parts in which ListTenantTaskIDs scans the live tasks. A task stays in its part.
+const TaskPartitionCount = hashindex.PartitionCount
+
+// HasTask reports whether the task with the given id is unfinished. It decodes nothing.
+func (s *State) HasTask(id uint64) bool { return s.tasks.findEntry(id) != nil }
+
+// ListTenantTaskIDs returns the ids of the tenant's unfinished tasks in one partition, in ascending order. It decodes nothing.
+func (s *State) ListTenantTaskIDs(partitionIndex int, tenant string) (ids []uint64) {
+	for entry := range s.tasks.byID.ScanPartition(partitionIndex) {
+		if task := entry.decoded; task != nil {
+			if task.Tenant == tenant {
+				ids = append(ids, task.Id)
+			}
+			continue
+		}
+		encoded := unsafe.Slice(unsafe.StringData(entry.encoded), len(entry.encoded)) // The scanner only reads it.
+		if string((&FieldScanner{encoded, TaskTenantField}).ScanNext()) == tenant {
+			// The id is the first field.
+			id, _ := protowire.ConsumeVarint(encoded[protowire.SizeTag(TaskIDField):])
+			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)

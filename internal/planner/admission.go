@@ -63,11 +63,12 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if refusal != nil {
 		return refusal
 	}
+	// A task that needs approval overflows too, since it cannot change shards once it has that.
 	// During a restore, the other shards may not have this shard's epoch floor yet.
-	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
-		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
+	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
+	p.fleet.countDefaultMode(task)
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), result)
 }
 
@@ -101,28 +102,30 @@ func (p *Planner) forwardTask(now int64, command *ledgerpb.SubmitCommand, shard 
 // admitTask decides task, a new record that is pending and has no reservation.
 // It changes no state, and returns the next revisions of the preempted tasks.
 func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
-	if p.rejectInfeasible(now, task) {
-		return nil
-	}
-	canWait := now < lifecycle.ComputeExpiry(task)
-	if threshold := p.state.Policy().ApprovalThreshold; threshold > 0 && task.Spec.Power > threshold && !task.Approved {
-		cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold)
-		if canWait {
-			lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
-		} else {
-			lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
-		}
-		return nil
-	}
-	if ledger.IsBlocked(task) && p.holdBlockedTask(now, task) {
+	if p.rejectInfeasible(now, task) || p.requireApproval(now, task) || ledger.IsBlocked(task) && p.holdBlockedTask(now, task) {
 		return nil
 	}
 	nominee := p.nominateTask(now, task, owner)
-	if nominee.cell == nil && !canWait {
+	if nominee.cell == nil && now >= lifecycle.ComputeExpiry(task) {
 		p.rejectExpired(now, task, nominee.cause)
 		return nil
 	}
 	return p.applyNomination(now, task, &nominee)
+}
+
+// requireApproval decides task, a new record, if it needs an approval, and reports whether it does.
+func (p *Planner) requireApproval(now int64, task *ledgerpb.Task) bool {
+	threshold := p.state.Policy().ApprovalThreshold
+	if threshold <= 0 || task.Spec.Power <= threshold || task.Approved {
+		return false
+	}
+	cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold)
+	if now < lifecycle.ComputeExpiry(task) {
+		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
+	} else {
+		lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
+	}
+	return true
 }
 
 // rejectInfeasible rejects task, a new record, if not even an empty fleet could finish it.
@@ -141,7 +144,7 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 		return true
 	}
 	start := max(now, spec.EarliestStart)
-	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, max(spec.MinPower, computeRatedPower(spec, best)))) + lifecycle.GetPaddingTime(task) + lifecycle.MinFinishMargin
+	neededTime := (ledger.ComputeTotalWork(task)-task.WorkDone)/max(spec.MinPower, computeRatedPower(spec, best)) + lifecycle.GetPaddingTime(task) + lifecycle.MinFinishMargin
 	if start+neededTime > spec.Deadline {
 		cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start))
 		lifecycle.RejectTask(now, task, cause).SuggestedDeadline = start + neededTime + lifecycle.RejectionMargin
@@ -201,7 +204,7 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 		return lifecycle.Cause{}, false
 	}
 	total := p.getTotalQuota(task.Tenant)
-	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.check(task, &tenant{})
+	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.findExcess(task, &tenant{})
 }
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
@@ -261,6 +264,7 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 			// The task's next retry would reserve this window.
 			nominee = nomination{cause: nominee.cause, start: estimate(nominee.profile[0].Start)}
 		}
+		nominee.start = nominee.start.snapTo(now, old.Decision)
 		p.applyNomination(now, task, &nominee)
 	}
 	p.addSuggestions(now, task)

@@ -157,6 +157,8 @@ func TestPointerIsCommittedOnlyWhenRequired(t *testing.T) {
 	expectEqual(t, "owner of a forwarded task", submit("forwarded", new(uint32(3)), nil).OwnerShard, 3)
 	expectEqual(t, "status of a task that fits", submit("fits", nil, new(uint32(2))).Status, pb.Status_STATUS_STARTED)
 	expectEqual(t, "owner of an overflowing task", submit("overflows", nil, new(uint32(2))).OwnerShard, 2)
+	s.setPolicy(&pb.Policy{ApprovalThreshold: 900 * watt})
+	expectEqual(t, "owner of a task that needs approval", submit("large", nil, new(uint32(2))).OwnerShard, 2)
 	expectEqual(t, "live tasks", s.state.TaskCount(), 1)
 }
 

@@ -3,15 +3,16 @@ package planner
 import (
 	"math/bits"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // countRequest adds the load that a live task requests, multiplied by sign.
 func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 	f.requestedLoad = f.requestedLoad.Plus(timeline.Load{Power: sign * spec.Power, Heat: sign * spec.Heat})
+	watts := sign * toWatts(spec.Power)
+	f.liveRequests = f.liveRequests.Plus(fluid.Amount{Power: watts, Work: watts * min(spec.Duration, maxPlanHorizon)})
 	for _, name := range spec.Platforms {
 		power := sign * (spec.Power / int64(len(spec.Platforms)))
 		f.totalPinnedPower += power
@@ -24,6 +25,9 @@ func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 		}
 	}
 }
+
+// getMeanDuration returns the mean duration of the live tasks, weighted by their power.
+func (f *fleet) getMeanDuration() int64 { return f.liveRequests.Work / max(1, f.liveRequests.Power) }
 
 // isMismatch reports whether a task that may run anywhere would take from cell what others need more.
 func (f *fleet) isMismatch(spec *ledgerpb.Spec, cell *cellEntry) bool {
@@ -41,15 +45,6 @@ func (f *fleet) exceedsHeatRatio(spec *ledgerpb.Spec, cell *cellEntry) bool {
 	mean := f.requestedLoad
 	return isRatioGreater(spec.Heat, spec.Power, mean.Heat, mean.Power) &&
 		isRatioGreater(mean.Heat, mean.Power, cell.countedLimit.Heat, cell.countedLimit.Power) && isRatioGreater(f.capacity.Heat, f.capacity.Power, cell.countedLimit.Heat, cell.countedLimit.Power)
-}
-
-// mustAvoid reports whether a new task may not use the cell, because the little load that is free there serves other waiters better.
-func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
-	if task.StartedAt != 0 || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || lifecycle.HasLostReservation(task) {
-		return false
-	}
-	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && p.fleet.isHeldForStandard(now, cell) ||
-		!p.isBacklogShort() && p.fleet.isMismatch(task.Spec, cell) && !cell.hasFreePart(now, idleLoadDivisor)
 }
 
 // hasFreePart reports whether at least 1/divisor of the cell's power and heat limits is free.

@@ -29,5 +29,5 @@ func TestPlatformInDemandIsNotLeftIdle(t *testing.T) {
 	s.submitMany("later", 20, 400, minute, 2*hour, onPlatform("p0"), func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
 	s.submitMany("unpinned", 60, 100, minute, hour)
 
-	expectEqual(t, "running power", s.sumPower("unpinned"), 1800+1600)
+	expectEqual(t, "running power", s.sumPower("unpinned"), 2*1800)
 }

@@ -90,7 +90,7 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 		return refuseRejection(task)
 	case ledger.IsStarted(task):
 		restateDecision(now, task)
-	case ledger.HasAdvanceReservation(task) && plannedEnd+lifecycle.MinFinishMargin <= task.Spec.Deadline && task.Spec.Priority <= old.Spec.Priority:
+	case ledger.HasAdvanceReservation(task) && isWindowInTime(task) && task.Spec.Priority <= old.Spec.Priority:
 		lifecycle.DecideTask(now, task, taskUpdated)
 	case ledger.HasAdvanceReservation(task) || task.StartedAt != 0:
 		// The retry that follows at once can use the window that this releases.
@@ -103,6 +103,11 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 		return refuseRejection(task)
 	}
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+}
+
+// isWindowInTime reports whether the task's advance reservation starts and ends within the margins of its deadline.
+func isWindowInTime(task *ledgerpb.Task) bool {
+	return max(task.Reservation[0].Start+lifecycle.RejectionMargin, lifecycle.GetReservationEnd(task)+lifecycle.MinFinishMargin) <= task.Spec.Deadline
 }
 
 // restateDecision gives task, a new record of a started task, a decision with the same grant. A deferral keeps its reason, which still holds.
@@ -157,7 +162,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 
 // readmitTask decides task, a result of lifecycle.ReopenTask. One that has run before is placed by the retry that follows at once.
 func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]*ledgerpb.Task, *ledgerpb.Result) {
-	if task.StartedAt == 0 {
+	if task.Epoch == 0 {
 		return p.admitWithDependencies(now, task, owner)
 	}
 	if task.Spec.Pipeline != nil {
@@ -168,6 +173,8 @@ func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]
 	if now < task.Spec.Deadline && task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
 		return nil, refuseAmendment(task, "its checkpoint has used all of max_duration=%v", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
 	}
-	lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED})
+	if !p.rejectInfeasible(now, task) && !p.requireApproval(now, task) {
+		lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED})
+	}
 	return nil, nil
 }

@@ -87,6 +87,40 @@ func TestRequeueContinuesVersionsAndEpochs(t *testing.T) {
 	s.expectStatus("producer", pb.Status_STATUS_FAILED)
 }
 
+func TestRequeuedTaskIsAdmittedLikeANewOne(t *testing.T) {
+	startShard := func(t *testing.T) *testShard {
+		s := newTestShard(t, 1, 1)
+		s.execute(newExitCommand(s.submit("failed", 1_800, 60_000, 100_000, asBatch), &pb.ExitReport{ExitCode: 1}))
+		return s
+	}
+	requeue := func(s *testShard) {
+		expectEqual(s, "refusal", s.tryWithFinished(newRequeueCommand("failed", nil)).Refusal, pb.Refusal_REFUSAL_NONE)
+		s.advance(1_000)
+	}
+	t.Run("admission is paused", func(t *testing.T) {
+		s := startShard(t)
+		s.setPolicy(&pb.Policy{AdmissionPaused: true})
+		requeue(s)
+		s.expectStatus("failed", pb.Status_STATUS_PENDING)
+	})
+	t.Run("it needs an approval", func(t *testing.T) {
+		s := startShard(t)
+		s.setPolicy(&pb.Policy{ApprovalThreshold: 500 * watt})
+		requeue(s)
+		s.expectDecision("failed", umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, "APPROVAL_REQUIRED")
+		s.execute(newApproveCommand("failed", true))
+		s.expectStatus("failed", pb.Status_STATUS_STARTED)
+	})
+	t.Run("a standard task has the window", func(t *testing.T) {
+		s := startShard(t)
+		s.submit("running", 1_800, 20_000, 21_000, withoutSuspension)
+		s.submit("reserved", 1_800, 60_000, 85_000)
+		requeue(s)
+		s.advance(90_000)
+		s.expectStatus("reserved", pb.Status_STATUS_SUCCEEDED)
+	})
+}
+
 func TestCancelledBatchStartsNothingMore(t *testing.T) {
 	const taskCount = 5_000
 	s := newTestShard(t, 1, 2)

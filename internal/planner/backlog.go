@@ -30,6 +30,7 @@ type backlog struct {
 	behindSince int64
 	// deadlineCounts counts the waiters with hasDeadlineCount by the second of their deadline.
 	deadlineCounts map[int64]int64
+	dormant        dormantTasks
 }
 
 // waiter holds what a fill compares. The ledger has the task's record.
@@ -43,11 +44,13 @@ type waiter struct {
 	sizeClass int8
 	// isSelected tells whether the plan has a start for it.
 	isSelected       bool
+	isLarge          bool
 	hasDeadlineCount bool
 	// isOverdue is set once its estimated start has passed. Power is then not what it waits for, so the plan no longer counts it against others.
 	isOverdue bool
 	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
 	isRetryOptional bool
+	minRun          int16
 	// firstEntry is the storage of entries for a waiter in one pool.
 	firstEntry [1]poolEntry
 	entries    []poolEntry
@@ -73,7 +76,7 @@ func (b *backlog) getFirstRequiredTime() int64 {
 }
 
 func (b *backlog) getNextWakeTime() int64 {
-	return min(b.getFirstRequiredTime(), max(b.optionalRetries.first.getKey(), b.nextOptionalAt))
+	return min(b.getFirstRequiredTime(), max(b.optionalRetries.first.getKey(), b.nextOptionalAt), b.dormant.getNextWakeTime())
 }
 
 // recordTickEnd notes whether the tick at now has left a deadline timer or a required retry due.
@@ -91,7 +94,7 @@ func (b *backlog) isLate(now int64) bool {
 }
 
 func needsWaiter(task *ledgerpb.Task) bool {
-	return !ledger.IsStarted(task) || lifecycle.ComputeUncoveredWork(task) > 0
+	return !ledger.IsStarted(task) || !ledger.IsAccepting(task.Decision.Outcome) || lifecycle.ComputeUncoveredWork(task) > 0
 }
 
 func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
@@ -99,13 +102,17 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	w := &waiter{
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task),
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
-		sizeClass: int8(getSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely,
+		sizeClass: int8(getSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
+	}
+	if task.StartedAt == 0 {
+		w.work += spec.Power * lifecycle.GetPaddingTime(task)
+		w.end -= lifecycle.MinFinishMargin
 	}
 	if ledger.HasAdvanceReservation(task) {
 		w.reservedCell, w.end = p.fleet.cells.Get(task.Cell), lifecycle.GetReservationEnd(task)
 	}
 	w.isRetryOptional = task.StartedAt == 0 && w.reservedCell == nil && !lifecycle.HasLostReservation(task) && spec.EarliestStart <= p.state.Time() &&
-		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !p.fleet.isLarge(spec)
+		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !w.isLarge
 	return w
 }
 
@@ -119,6 +126,9 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		p.setTier(w, task, p.findTier(task, owner), w.isSelected)
 	default:
 		p.setTier(w, task, p.findShareTier(task, owner), w.isSelected)
+	}
+	if task.Revision == 1 {
+		countOvertaking(w)
 	}
 	switch {
 	case w.reservedCell != nil:
@@ -154,6 +164,10 @@ func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 
 func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 	w := p.backlog.waiters[task.Id]
+	if w == nil {
+		p.backlog.dormant.count--
+		return
+	}
 	if counts, second := p.backlog.deadlineCounts, task.Spec.Deadline/1000; w.hasDeadlineCount {
 		counts[second]--
 		if counts[second] == 0 {
@@ -216,6 +230,9 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	p.setRetry(w, retry)
 }
 
+// restorePollInterval bounds the milliseconds from the end of a restore to the rejection of a task that had expired during it.
+const restorePollInterval = 3_000
+
 // serveDeadlineTimers starts the reservations that are due, and rejects the waiters that have expired.
 func (p *Planner) serveDeadlineTimers(now int64) {
 	// A leader that lacks CPU time ticks rarely, and must still reject tasks before their deadlines.
@@ -233,6 +250,10 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
 			p.setDeadlineTimer(w, now+vacancyPollInterval)
 			continue
+		case p.state.MayAdoptData(task):
+			p.committer.AddCost(1)
+			p.setDeadlineTimer(w, now+restorePollInterval)
+			continue
 		case ledger.HasAdvanceReservation(task):
 			p.startAdvanceReservation(now, task)
 		case lifecycle.IsAwaitingApproval(task):
@@ -248,6 +269,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.setDeadlineTimer(w, now+minRetryDelay)
 		}
 	}
+	p.wakeDormantTasks(now, tickWakeCount)
 }
 
 // prefetchDueWaiters loads what serving the first deadline timers reads, if many are due, so that their cache misses overlap.
@@ -341,8 +363,7 @@ func (p *Planner) retryWaiters(now int64) {
 
 // getOverdueTime returns when the estimated start in the task's decision has proved wrong.
 func getOverdueTime(task *ledgerpb.Task) int64 {
-	decision := task.Decision
-	return decision.WindowStart + max(minOverdueDelay, (decision.WindowStart-decision.DecidedAt)/4)
+	return task.Decision.WindowStart + getWindowTolerance(task.Decision)
 }
 
 func (p *Planner) retryWaiter(now int64, w *waiter) {

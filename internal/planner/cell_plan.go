@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -71,18 +72,18 @@ type preemptionCandidate struct {
 	graceEnd  int64
 }
 
-// newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless keepPlan has taken that.
+// newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless retainLastPlan has taken that.
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 	return p.newCellPlanOf(now, cell, cell.Tasks())
 }
 
-// keepPlan makes the last plan valid until the next call.
-func (s *scratch) keepPlan() { s.planIndex = 1 - s.planIndex }
+// retainLastPlan makes the last plan valid until the next call.
+func (s *scratch) retainLastPlan() { s.planIndex = 1 - s.planIndex }
 
 func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *cellPlan {
 	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
 	p.scratch.tasks = tasks
-	prefetchRecords(tasks)
+	p.prefetchRecords(tasks)
 	plan := &p.scratch.plans[p.scratch.planIndex]
 	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, candidates: plan.candidates[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
 	plan.budget.CopyFrom(&cell.Timeline, now)
@@ -111,18 +112,23 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 }
 
 // prefetchRecords loads what a plan reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
-func prefetchRecords(tasks []*ledgerpb.Task) {
+func (p *Planner) prefetchRecords(tasks []*ledgerpb.Task) {
 	for _, task := range tasks {
 		prefetch.Struct(task)
 	}
 	for _, task := range tasks {
 		prefetch.Struct(task.Spec)
+		prefetch.String(task.Tenant)
 		prefetch.Slice(task.Reservation)
 		prefetch.Struct(&task.Decision.Version)
 	}
+	keys := &p.scratch.prefetchKeys
+	keys.Reset()
 	for _, task := range tasks {
 		prefetch.Structs(task.Reservation[max(0, len(task.Reservation)-1):])
+		keys.Tenants = append(keys.Tenants, hashindex.HashName(task.Tenant))
 	}
+	p.PrefetchIndexes(keys)
 }
 
 // shedToLimits changes the plan to fit limits.
@@ -172,12 +178,12 @@ func (c *cellPlan) resolveOvercommit() bool {
 }
 
 func (c *cellPlan) isInOvercommit(candidate *preemptionCandidate) bool {
-	for _, grant := range candidate.profile {
-		if shortfall, _ := c.budget.FindConflict(grant); shortfall.IsFound() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(candidate.profile, c.hasConflict)
+}
+
+func (c *cellPlan) hasConflict(grant timeline.Grant) bool {
+	shortfall, _ := c.budget.FindConflict(grant)
+	return shortfall.IsFound()
 }
 
 // relieveOvercommit calls yield for each candidate of group that is selected and in an overcommit, until the plan fits.
@@ -201,41 +207,6 @@ func (c *cellPlan) revokeReservations(group []*preemptionCandidate) {
 	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return !candidate.isRunning }, func(candidate *preemptionCandidate) { c.setProfile(candidate, nil) })
 }
 
-// postponeTasks refits the running candidates. Only one that would otherwise lose its work gives up its finish margin.
-func (c *cellPlan) postponeTasks(group []*preemptionCandidate) {
-	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return candidate.isRunning },
-		func(candidate *preemptionCandidate) {
-			c.refitCandidate(candidate, c.planner.margins.computeFinishMargin(candidate.task))
-		})
-	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool {
-		return candidate.isRunning && candidate.canLoseProfile && !candidate.isRelocatable
-	},
-		func(candidate *preemptionCandidate) { c.refitCandidate(candidate, 0) })
-}
-
-// refitCandidate gives a running candidate a profile within the free load, if one ends finishMargin before its deadline.
-func (c *cellPlan) refitCandidate(candidate *preemptionCandidate, finishMargin int64) {
-	p := c.planner
-	p.committer.AddCost(2)
-	demand := p.newCellDemand(c.now, candidate.task, c.cell)
-	demand.End -= finishMargin
-	if finishMargin > 0 {
-		demand.Work += candidate.task.Spec.Power * min(c.extraPadding, candidate.slack/16)
-	}
-	if candidate.task.Spec.MemoryBytes > 0 && len(c.incoming) > 0 {
-		demand.End = min(demand.End, c.findVacancyEnd(candidate))
-	}
-	c.budget.RemoveProfile(candidate.profile)
-	profile, found := c.budget.Fit(&demand, p.scratch.profile)
-	p.scratch.profile = profile
-	if found {
-		candidate.profile = slices.Clone(profile)
-		candidate.isChanged = true
-		candidate.isDropped = false
-	}
-	c.budget.AddProfile(candidate.profile)
-}
-
 // dropTasks takes the profile from running candidates until none that can lose it is in an overcommit.
 func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 	for len(group) > 0 {
@@ -251,7 +222,7 @@ func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 		for _, candidate := range group {
 			if candidate.canLoseProfile && !candidate.isDropped && c.isInOvercommit(candidate) && (victim == nil || cmp.Or(
 				cmp.Compare(candidate.rank, victim.rank), cmp.Compare(candidate.task.Spec.Priority, victim.task.Spec.Priority),
-				compareBools(candidate.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
+				lifecycle.CompareBools(candidate.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
 				cmp.Compare(getLossPerWatt(candidate), getLossPerWatt(victim))) < 0) {
 				victim = candidate
 			}
@@ -297,16 +268,6 @@ func (c *cellPlan) estimateLoss(candidate *preemptionCandidate) int64 {
 		kind = lifecycle.InterruptionFence
 	}
 	return 1 + ledger.EstimateWorkDone(candidate.task, c.now) + lifecycle.EstimateLostWork(c.now, candidate.task, kind)
-}
-
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case b:
-		return -1
-	}
-	return 1
 }
 
 // restoreCandidate gives a changed candidate its original profile if that fits again,

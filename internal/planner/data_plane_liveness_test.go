@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
 func TestCellsOfAMassReconnectionAreFencedLater(t *testing.T) {
@@ -15,7 +15,7 @@ func TestCellsOfAMassReconnectionAreFencedLater(t *testing.T) {
 		d.silent[fmt.Sprintf("p%d-c%d", index/4, index%4)] = true
 	}
 	for _, expected := range []ledgerpb.Liveness{ledgerpb.Liveness_LIVENESS_UNREACHABLE, ledgerpb.Liveness_LIVENESS_LOST} {
-		d.advance(3 * planner.DefaultCellTimeout)
+		d.advance(3 * liveness.DefaultCellTimeout)
 		if actual := d.state.Cell("p0-c0").Record.Liveness; actual != expected {
 			t.Fatalf("liveness = %v, expected %v", actual, expected)
 		}
@@ -31,7 +31,7 @@ func TestMassReconnectionFencesNoCellWhileOthersStillReturn(t *testing.T) {
 	d.advance(4 * second)
 	for index := range 8*8 - 1 {
 		delete(d.silent, fmt.Sprintf("p%d-c%d", index%8, index/8))
-		d.advance(planner.DefaultCellTimeout)
+		d.advance(liveness.DefaultCellTimeout)
 		if actual := d.state.Cell(deadCell).Record.Liveness; actual != ledgerpb.Liveness_LIVENESS_UNREACHABLE {
 			t.Fatalf("liveness after %d cells returned = %v, expected unreachable", index+1, actual)
 		}
@@ -40,7 +40,7 @@ func TestMassReconnectionFencesNoCellWhileOthersStillReturn(t *testing.T) {
 	// A cell that flaps must not postpone the fence.
 	for index := range 8 {
 		d.silent["p0-c0"] = index%2 == 0
-		d.advance(planner.DefaultCellTimeout / 2)
+		d.advance(liveness.DefaultCellTimeout / 2)
 	}
 	if actual := d.state.Cell(deadCell).Record.Liveness; actual != ledgerpb.Liveness_LIVENESS_LOST {
 		t.Errorf("liveness after the reconnection = %v, expected lost", actual)

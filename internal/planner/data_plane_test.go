@@ -9,6 +9,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 const (
@@ -254,7 +256,7 @@ func TestSilentCellIsFencedAndJobResumesOnHolder(t *testing.T) {
 	holders := d.listHolders(id)
 
 	d.silent["p0-c0"] = true
-	d.advance(planner.DefaultCellTimeout - second)
+	d.advance(liveness.DefaultCellTimeout - second)
 	if epoch := d.state.Task(id).Epoch; epoch != 1 {
 		t.Fatalf("epoch before the timeout = %d, expected 1", epoch)
 	}
@@ -275,7 +277,7 @@ func TestSilentPlatformKeepsJobsUnlessDeadlineIsAtRisk(t *testing.T) {
 	if d.state.Task(loose).Epoch != 1 || d.state.Task(tight).Cell[:2] == "p0" {
 		t.Fatalf("tasks = %v, expected only the one with the tight deadline to be recovered", d.state.Tasks())
 	}
-	d.advance(planner.DefaultPlatformTimeout - 10*minute + second)
+	d.advance(liveness.DefaultPlatformTimeout - 10*minute + second)
 	if cell := d.state.Task(loose).Cell; cell[:2] == "p0" {
 		t.Errorf("cell after the platform timeout = %s, expected another platform", cell)
 	}
@@ -286,13 +288,13 @@ func TestMassSilenceAndElectionFenceNothing(t *testing.T) {
 	id := d.submit("p0-c0")
 	d.silencePlatform("p0")
 	d.silencePlatform("p1")
-	d.advance(planner.DefaultPlatformTimeout + minute)
+	d.advance(liveness.DefaultPlatformTimeout + minute)
 
 	// The link returns for one cell, and a new leader is elected before the other reconnects.
 	d.silent["p0-c1"] = false
-	d.advance(planner.DefaultCellTimeout - second)
+	d.advance(liveness.DefaultCellTimeout - second)
 	d.planner.BecomeLeader(d.now)
-	d.advance(planner.DefaultCellTimeout - second)
+	d.advance(liveness.DefaultCellTimeout - second)
 
 	if epoch := d.state.Task(id).Epoch; epoch != 1 {
 		t.Errorf("epoch = %d, expected 1", epoch)
@@ -466,7 +468,7 @@ func TestFenceAfterDeadlineRejectsWithoutDeferring(t *testing.T) {
 	d.planner.TakeChanges()
 
 	d.silent["p0-c0"] = true
-	d.advance(planner.DefaultCellTimeout + second)
+	d.advance(liveness.DefaultCellTimeout + second)
 
 	var outcomes []umbrav1.Outcome
 	for _, change := range d.planner.TakeChanges() {
@@ -522,6 +524,30 @@ func TestCellWithDiskFaultGetsNoJobUntilItRecovers(t *testing.T) {
 	d.advance(minute)
 	if task = d.state.Task(task.Id); !ledger.IsStarted(task) {
 		t.Errorf("status after the fault = %v, expected started", task.Status)
+	}
+}
+
+func TestMoveIsReplannedWhenItsReceiverGetsAnotherDisk(t *testing.T) {
+	d := newDataPlane(t, 3, 4)
+	id := d.submit("p0-c0")
+	d.publish("p0-c0", true)
+	first := d.state.Task(id).Move
+	receiver := first.Chain[len(first.Chain)-1]
+	d.now += 3 * second // No tick sees the cell without an agent.
+	for cell := range d.state.Cells("") {
+		if cell.Name != receiver {
+			d.planner.RecordHeartbeat(d.now, cell.Name)
+		}
+	}
+	d.register(receiver, 2, 2)
+	d.advance(2 * second)
+
+	if move := d.state.Task(id).Move; move == nil || move.Attempt == first.Attempt {
+		t.Fatalf("move = %v, expected a new attempt", move)
+	}
+	d.checkpoint(id)
+	if task := d.state.Task(id); task.MoveCount != 1 {
+		t.Errorf("task = %v, expected it to have moved", task)
 	}
 }
 
@@ -595,7 +621,7 @@ func TestTenantCannotCreateUnlimitedEmptyArtifacts(t *testing.T) {
 			Tenant: "tenant", Name: fmt.Sprint(index), Kind: &pb.ArtifactCommand_Create{Create: &pb.CreateArtifact{Digest: "a"}},
 		}}}, expected)
 	}
-	for index := range planner.MaxArtifactCount {
+	for index := range replication.MaxArtifactCount {
 		create(index, pb.Refusal_REFUSAL_NONE)
 	}
 	create(-1, pb.Refusal_REFUSAL_STORAGE_QUOTA)

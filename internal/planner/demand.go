@@ -83,7 +83,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := p.newContinuationDemand(now, task)
-		demand.Headroom = computeHeadroom(now, &demand, cell)
+		cell.avoidFall(now, task, &demand)
 		return demand
 	}
 	demand := p.newDemand(now, task, lifecycle.ComputeNewInstanceWork(now, task))
@@ -103,21 +103,16 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 		// A move occupies its target from its beginning.
 		demand.OccupiedFrom = now
 	}
-	if now < cell.cut.headroomExpiry {
-		demand.Headroom = computeHeadroom(now, demand, cell)
-	}
-	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
-		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
-	}
+	cell.avoidFall(now, task, demand)
+	demand.Headroom.Heat += cell.getTransferHeadroom(task.Spec.Heat)
 }
 
-// computeHeadroom returns the load that a profile for demand leaves free for the rest of a ramp, up to its own end.
-func computeHeadroom(now int64, demand *timeline.Demand, cell *cellEntry) timeline.Load {
-	lookahead, runTime := int64(rampLookahead), demand.Work/demand.Load.Power
-	if demand.End-now-runTime > yieldingSlackFactor*runTime {
-		lookahead = minRampLookahead
+// getTransferHeadroom returns the heat that a new instance which makes heat leaves free for the cell's transfers.
+func (c *cellEntry) getTransferHeadroom(heat int64) int64 {
+	if 2*heat >= c.heatLimit || c.ObjectCount() == 0 {
+		return 0
 	}
-	return cell.cut.predictFall(now, min(lookahead, demand.Start-now+runTime+minRampInterval))
+	return c.transferHeat / transferHeadroomDivisor
 }
 
 // computeMoveAllowance returns the slack that the first profile of a task with

@@ -143,7 +143,7 @@ func (p *Planner) ReviewBlockedTask(now int64, old *ledgerpb.Task) {
 	_ = p.committer.CommitTasks(now, append(displaced, task)...)
 }
 
-// ExpediteTask commits neededBy. A window that ends later is given up, so that the task is booked again with its new urgency.
+// ExpediteTask commits neededBy. A window that ends later is given up, so that the task gets a reservation again with its new urgency.
 func (p *Planner) ExpediteTask(now int64, old *ledgerpb.Task, neededBy int64) {
 	task := lifecycle.CopyTask(old)
 	task.NeededBy = neededBy

@@ -22,7 +22,7 @@ func (p *Planner) visitCells(now int64) {
 			}
 			// The visit's own transactions need no further visit.
 			cell.isChanged = false
-			fleet.scheduleVisit(cell, p.findNextVisitTime(now, cell))
+			fleet.scheduleVisit(now, cell, p.findNextVisitTime(now, cell))
 		}
 	}
 	fleet.changed = slices.Delete(fleet.changed, 0, visitedCount)
@@ -31,11 +31,9 @@ func (p *Planner) visitCells(now int64) {
 // visitCell returns false if the visit must continue in the next Tick.
 func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	p.committer.AddCost(1)
+	cell.expireObligations(now)
 	if now >= p.findStalenessTime(cell) {
 		p.fallBackToSafeLimits(now, cell)
-	}
-	if now >= cell.cut.oscillation.getReleaseTime() {
-		p.releaseLimits(now, cell)
 	}
 	if now >= p.findRiseExpiry(cell) {
 		p.withdrawRises(now, cell)
@@ -49,12 +47,14 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	if !cell.isSchedulable {
 		p.relocateStorageReservations(now, cell)
+		cell.isFillOwed = false
 		return true
 	}
 	if now < cell.nextFillAt {
-		p.fleet.scheduleVisit(cell, cell.nextFillAt)
+		cell.isFillOwed = true
 		return true
 	}
+	cell.isFillOwed = false
 	cost, sequence := p.committer.GetCost(), p.state.Sequence()
 	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell) {
 		return false
@@ -75,14 +75,14 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 			cell.nextLimitAt = limits[findLimitIndex(limits, now)+1].Start
 		}
 	}
-	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.cut.oscillation.getReleaseTime())
+	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.trend.findNextChange(now))
+	if cell.isFillOwed {
+		next = min(next, cell.nextFillAt)
+	}
 	if cell.slowed.mayBeFaster() || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)
 		}
-	}
-	if expiry := cell.cut.headroomExpiry; expiry > now {
-		next = min(next, expiry)
 	}
 	return max(next, now+1)
 }

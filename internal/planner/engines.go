@@ -72,12 +72,17 @@ func (f *fleet) chooseCheckpointMode(now int64, spec *ledgerpb.Spec) *ledgerpb.S
 	chosen.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
 	replicaBytes := ledger.ComputeReservedBytes(chosen)
 	hasStorage := replicaBytes <= index.maxReplicaBytes && ledger.RequiredCopies*replicaBytes <= index.spareBytes
-	if index.isEverywhere && hasStorage && max(now, spec.EarliestStart)+spec.Duration <= ledger.ComputeLastRerunTime(spec) {
-		index.spareBytes -= ledger.RequiredCopies * replicaBytes
-	} else {
+	if !index.isEverywhere || !hasStorage || max(now, spec.EarliestStart)+spec.Duration > ledger.ComputeLastRerunTime(spec) {
 		chosen.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
 	}
 	return chosen
+}
+
+// countDefaultMode takes from spareBytes what a new task needs, if chooseCheckpointMode has given it process mode.
+func (f *fleet) countDefaultMode(task *ledgerpb.Task) {
+	if task.Spec.IsModeDefault && ledger.HasProcessLayout(task.Spec) && !ledger.IsFinished(task) {
+		f.engines.spareBytes -= ledger.RequiredCopies * ledger.ComputeReservedBytes(task.Spec)
+	}
 }
 
 // canRestoreImage reports whether cell could continue the task, as far as process mode decides that.

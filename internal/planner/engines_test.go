@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -81,4 +82,24 @@ func TestAnyEngineMayTryAnImageThatNoCellIsKnownToRestore(t *testing.T) {
 	s.drain("p0-c0")
 
 	expectEqual(t, "target", s.tasks["job"].Move.GetTarget(), "p0-c3")
+}
+
+func TestOnlyAdmittedTasksTakeTheStorageOfTheDefaultMode(t *testing.T) {
+	const duration = 600_000
+	engine := newEngine(1, 1)
+	s := newEngineShard(t, engine, engine, engine)
+	for index := range 20 {
+		s.execute(&pb.Command{Kind: &pb.Command_Plan{Plan: &pb.SubmitCommand{Tenant: "default", Spec: s.newSpec(10, duration, 3*duration, inDefaultMode)}}})
+		requestID := fmt.Sprint("oversized-", index)
+		s.submit(requestID, 5000, duration, 3*duration, inDefaultMode)
+		s.expectStatus(requestID, pb.Status_STATUS_REJECTED)
+	}
+	var modes []umbrav1.CheckpointMode
+	for index := range 10 {
+		requestID := fmt.Sprint("admitted-", index)
+		s.submit(requestID, 10, duration, 3*duration, inDefaultMode)
+		modes = append(modes, ledger.GetPresentMode(s.tasks[requestID]))
+	}
+	expectEqual(t, "mode of the first task", modes[0], processMode)
+	expectEqual(t, "mode beyond half of the storage", modes[len(modes)-1], explicitMode)
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tidwall/btree"
 
@@ -118,4 +119,27 @@ func (p *Planner) CheckStorageQuota(name string, usedBytes, sizeBytes int64) *le
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",
 			sizeBytes, usedBytes, share)
 	}
+}
+
+// maxMeasuredWaiters bounds the work of MeasureTenant.
+const maxMeasuredWaiters = 1024
+
+// MeasureTenant returns, as the fields of a Quota, what a tenant's tasks count
+// against its quota, and what the first of those that wait for quota would add.
+func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
+	owner := p.getTenant(name)
+	var power, work int64
+	if owner.demoted != nil {
+		waiterCount := 0
+		for entry := owner.demoted.list.first; entry != nil && waiterCount < maxMeasuredWaiters; entry = entry.next {
+			if w := entry.waiter; w.tier == tierOverQuota {
+				power, work = power+w.power, work+computeQuotaWork(p.state.Task(w.id))
+			}
+			waiterCount++
+		}
+	}
+	toMicrojoules := func(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
+	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}
+	refused := p.getRecentShortfall(name)
+	return held, &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work), LiveTasks: refused.taskCount, StorageBytes: refused.storageBytes}
 }

@@ -22,12 +22,31 @@ type poolPlan struct {
 	standardDemand fluid.Amount
 	urgency        urgency
 	starts         startRates
+	// hasSurplus caches fleet.hasSurplus until surplusExpiresAt.
+	hasSurplus       bool
+	surplusExpiresAt int64
+	// overtakenShare is the mean share of its tier, in 1/shareScale, that a recent arrival has gone ahead of.
+	overtakenShare int64
 }
 
 // estimate is when a task without a reservation is expected to start. That is Never if the plan does not select it.
 type estimate int64
 
 func (e estimate) isSelected() bool { return e != Never }
+
+// snapTo returns the start of decision's estimated window if e confirms it, and otherwise e.
+func (e estimate) snapTo(now int64, decision *ledgerpb.Decision) estimate {
+	stated := decision.WindowStart
+	if tolerance := getWindowTolerance(decision); !decision.WindowUnlikely && now <= stated && stated-tolerance <= int64(e) && int64(e) <= stated+tolerance {
+		return estimate(stated)
+	}
+	return e
+}
+
+// getWindowTolerance returns by how much a start may differ from the decision's estimate that has proved right.
+func getWindowTolerance(decision *ledgerpb.Decision) int64 {
+	return max(minWindowTolerance, (decision.WindowStart-decision.DecidedAt)/4)
+}
 
 func toWatts(milliwatts int64) int64 { return timeline.DivideUp(milliwatts, 1000) }
 
@@ -82,7 +101,9 @@ func (f *fleet) removeFromPlans(w *waiter) {
 func (f *fleet) countArrival(task *ledgerpb.Task, level tier) {
 	power := toWatts(task.Spec.Power)
 	request := fluid.Amount{Power: power, Work: power * min(task.Spec.Duration, maxPlanHorizon)}
-	f.all.plan.inflows[level].Add(task.SubmittedAt, request)
+	if len(task.Spec.Platforms) == 0 || !task.Decision.WindowUnlikely {
+		f.all.plan.inflows[level].Add(task.SubmittedAt, request)
+	}
 	for _, name := range task.Spec.Platforms {
 		if platform := f.platforms[name]; platform != nil {
 			platform.plan.inflows[level].Add(task.SubmittedAt, divideRequest(request, len(task.Spec.Platforms)))
@@ -93,8 +114,10 @@ func (f *fleet) countArrival(task *ledgerpb.Task, level tier) {
 // planQuery asks when a request with a rank starts, if that is by latest.
 type planQuery struct {
 	now, latest, rank int64
-	request           fluid.Amount
-	spec              *ledgerpb.Spec
+	// shortWait is the result of fleet.getShortWait.
+	shortWait int64
+	request   fluid.Amount
+	spec      *ledgerpb.Spec
 	// waiter is the request's own entry in the plans, or nil.
 	waiter *waiter
 }
@@ -108,8 +131,9 @@ func (p *pool) findStart(query *planQuery, level tier, request fluid.Amount, pos
 	} else {
 		ahead = plan.queues[level].SumThrough(query.rank)
 	}
-	wait := plan.starts.estimateWait(query.now, level, getSizeClass(query.spec.MinPower), ahead.Power*blockingPercent/100+request.Power)
-	if wait <= min(maxMeasuredWait, query.latest-query.now) && (level < tierBatch || p.getUrgentPercent(query.now) <= holdWaiterPercent) {
+	tierAhead := ahead.Power
+	wait := plan.starts.estimateWait(query, level, ahead.Power*blockingPercent/100+request.Power)
+	if wait <= min(query.shortWait, query.latest-query.now) && !p.isHeldFrom(query.now, level) {
 		return query.now + wait
 	}
 	firstHigher := tierUrgent
@@ -119,21 +143,16 @@ func (p *pool) findStart(query *planQuery, level tier, request fluid.Amount, pos
 	for higher := firstHigher; higher < level; higher++ {
 		ahead = ahead.Plus(plan.queues[higher].Sum())
 	}
-	return p.findSupplyStart(query.now, query.latest, level, ahead.Plus(request))
+	start := p.findSupplyStart(query.now, query.latest, level, ahead.Plus(request))
+	if start == Never {
+		return Never
+	}
+	return max(start, p.findOvertakenStart(query, level, ahead.Plus(request), tierAhead))
 }
 
 // findSupplyStart returns when all of demand has started, while the arrivals of the tiers above level overtake it. That is Never if it is after latest.
 func (p *pool) findSupplyStart(now, latest int64, level tier, demand fluid.Amount) int64 {
-	inflows := p.plan.inflows[:level]
-	for index := range inflows {
-		inflows[index].Advance(now)
-	}
-	start, found := p.getSupply(now).FindStart(latest, demand, func(wait int64) (sum fluid.Amount) {
-		for index := range inflows {
-			sum = sum.Plus(inflows[index].Predict(wait * inflowPercent / 100))
-		}
-		return sum
-	})
+	start, found := p.getSupply(now).FindStart(latest, demand, func(wait int64) fluid.Amount { return predictArrivals(now, p.plan.inflows[:level], wait) })
 	if !found {
 		return Never
 	}
@@ -142,7 +161,13 @@ func (p *pool) findSupplyStart(now, latest int64, level tier, demand fluid.Amoun
 
 // findStart returns when the request starts if it waits in the given tier: once the fleet and one of its platforms have the power.
 func (f *fleet) findStart(query *planQuery, level tier) int64 {
-	w := query.waiter
+	var buffer [4]*pool
+	w, pools := query.waiter, f.listPools(query.spec, buffer[:0])
+	for _, pool := range pools {
+		if start := pool.findPromptStart(query, level); start != Never {
+			return start
+		}
+	}
 	isInPlan := w != nil && w.isInPlan() && w.tier == level
 	var position *fluid.Position
 	if isInPlan {
@@ -152,8 +177,7 @@ func (f *fleet) findStart(query *planQuery, level tier) int64 {
 	if start == Never || len(query.spec.Platforms) == 0 {
 		return start
 	}
-	var buffer [4]*pool
-	pools, platformStart := f.listPools(query.spec, buffer[:0]), int64(Never)
+	platformStart := int64(Never)
 	for index, pool := range pools {
 		position = nil
 		if isInPlan && len(w.entries) == len(pools) {
@@ -187,7 +211,8 @@ func (t *tenant) findStart(query *planQuery, limit int64) int64 {
 func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *tenant) estimate {
 	p.committer.AddCost(1)
 	w := p.backlog.waiters[task.Id]
-	query := planQuery{now: now, latest: max(now, min(latest, now+maxPlanHorizon)), rank: computeRank(task), request: computeRequest(task), spec: task.Spec, waiter: w}
+	query := planQuery{now: now, latest: max(now, min(latest, now+maxPlanHorizon)), rank: computeUrgencyRank(task), request: computeRequest(task), spec: task.Spec, waiter: w}
+	query.shortWait = p.fleet.getShortWait()
 	var start int64
 	switch level := p.findWaiterTier(task, owner, w); {
 	case level == tierOverQuota:

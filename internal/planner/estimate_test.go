@@ -110,7 +110,7 @@ func TestSmallTenantsArrayRunsAheadOfBatchWorkAndFloods(t *testing.T) {
 func TestBatchTasksLeaveSmallPiecesToAStandardTaskUntilItLeaves(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("first", 1500, minute, minute+second)
-	s.submit("standard", 1800, minute, 90*second)
+	s.submit("standard", 400, minute, 90*second)
 	s.submit("batch", 100, 10*second, hour, asBatch)
 	s.expectStatus("batch", pb.Status_STATUS_PENDING)
 
@@ -128,5 +128,76 @@ func TestBatchTasksThatWouldExpireOvertakeStandardTasksWithTime(t *testing.T) {
 	s.advance(4 * minute)
 	for requestID := range s.tasks {
 		s.expectStatus(requestID, pb.Status_STATUS_SUCCEEDED)
+	}
+}
+
+// expectAccurateWindows ends the test unless four fifths of the first estimates, by request ID, were within their tolerance.
+func (s *testShard) expectAccurateWindows(decisions map[string]*pb.Decision) {
+	s.Helper()
+	accurateCount := 0
+	for requestID, decision := range decisions {
+		if delay := s.tasks[requestID].StartedAt - decision.WindowStart; max(delay, -delay) <= getWindowTolerance(decision) {
+			accurateCount++
+		}
+	}
+	if len(decisions) < 100 || 5*accurateCount < 4*len(decisions) {
+		s.Fatalf("%d of %d estimates were accurate, expected four fifths of at least 100", accurateCount, len(decisions))
+	}
+}
+
+func TestEstimatesOfAGrowingBacklogCountOnlyArrivalsThatOvertake(t *testing.T) {
+	for name, getTimeout := range map[string]func(index int64) int64{
+		"equal timeouts":   func(int64) int64 { return hour },
+		"varied deadlines": func(index int64) int64 { return []int64{15 * second, 15 * second, 2 * minute}[index%3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The fleet serves about 14 tasks a second, and 20 arrive.
+			s, decisions := newTestShard(t, 1, 4), map[string]*pb.Decision{}
+			for index := range int64(3_400) {
+				requestID := fmt.Sprint("task", index)
+				decision := s.submit(requestID, 100, 3*second+index*37%4_000, getTimeout(index)).Decision
+				if 500 <= index && index < 900 && index%3 == 2 && !decision.WindowUnlikely {
+					decisions[requestID] = decision
+				}
+				s.advance(50)
+			}
+			s.expectAccurateWindows(decisions)
+		})
+	}
+}
+
+func TestExplanationRepeatsTheDeferralsWindowUntilThatIsWrong(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", 200, 300, 4*second, hour)
+	deferral := s.tasks["task199"].Decision
+	for range 5 {
+		expectEqual(t, "explained start", s.explain("task199").WindowStart, deferral.WindowStart)
+		s.advance(7 * second)
+	}
+
+	s.publish("p0-c0", 800)
+	if start := s.explain("task199").WindowStart; start <= getOverdueTime(s.tasks["task199"]) {
+		t.Errorf("explained start after a cut = %d, expected one well after the deferral's %d", start, deferral.WindowStart)
+	}
+}
+
+func TestSmallTaskThatUsesGapsIsToldSoAtAnyTimeScale(t *testing.T) {
+	for _, unit := range []int64{second, 5 * minute} {
+		s := newTestShard(t, 1, 1)
+		s.submitMany("later", minShortBacklog, 30, unit, 3000*unit, func(spec *pb.Spec) { spec.EarliestStart = s.now + 2000*unit })
+		// One job exits in each unit of time, and a small task takes its load before enough is free for a larger one.
+		for index := range int64(56) {
+			s.submit(fmt.Sprint("job", index), 32, (1+index)*unit, hour+60*unit)
+		}
+		s.submitMany("larger", 10, 400, 56*unit, 600*unit)
+		for index := range 30 {
+			s.advance(unit / 2)
+			decision := s.submit(fmt.Sprint("small", index), 32, 56*unit, 1000*unit).Decision
+			if wait := decision.WindowStart - s.now; index >= 10 && (decision.WindowUnlikely || wait > 2*unit) {
+				t.Fatalf("stated wait of task %d = %d, expected at most two units of %d", index, wait, unit)
+			}
+			s.advance(unit / 2)
+			s.expectStatus(fmt.Sprint("small", index), pb.Status_STATUS_STARTED)
+		}
 	}
 }

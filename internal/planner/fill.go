@@ -23,8 +23,10 @@ type fill struct {
 	now     int64
 	cell    *cellEntry
 	// free is the load that is free now, less headroom.
-	free, headroom         timeline.Load
-	changeCount, missCount int
+	free, headroom timeline.Load
+	// pinnedSizes and sharedSizes are the size classes of the platform's and the fleet's queues that free reaches.
+	pinnedSizes, sharedSizes uint64
+	changeCount, missCount   int
 	// A pass takes the waiters up to maxRank, and sets hasSkipped if it meets a later one.
 	maxRank    int64
 	hasSkipped bool
@@ -38,8 +40,11 @@ func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
 		return true
 	}
-	f := fill{planner: p, now: now, cell: cell, headroom: cell.cut.predictFall(now, minRampLookahead)}
+	f := fill{planner: p, now: now, cell: cell, headroom: cell.trend.predictRamp(now, minRampLookahead)}
 	f.updateFreeLoad()
+	if f.pinnedSizes|f.sharedSizes == 0 {
+		return true
+	}
 	f.maxRank = p.fleet.all.getUrgency(now).horizon
 	if shared.standardCount+pinned.standardCount == shared.count+pinned.count {
 		f.maxRank = Never
@@ -55,10 +60,10 @@ func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 func (f *fill) fillFromRows() bool {
 	fleet := &f.planner.fleet
 	for row, occupied := range fleet.all.queues.occupied {
-		if (occupied|f.cell.platform.queues.occupied[row])&f.getSizeClassMask() == 0 {
+		if occupied&f.sharedSizes == 0 && (f.pinnedSizes == 0 || f.cell.platform.queues.occupied[row]&f.pinnedSizes == 0) {
 			continue
 		}
-		if row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
+		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
 			break
 		}
 		if !f.fillFromRow(row) {
@@ -68,27 +73,27 @@ func (f *fill) fillFromRows() bool {
 	return true
 }
 
-func (f *fill) updateFreeLoad() { f.free = f.cell.Timeline.At(f.now).Free().Minus(f.headroom) }
+func (f *fill) updateFreeLoad() {
+	f.free = f.cell.Timeline.At(f.now).Free().Minus(f.headroom)
+	f.pinnedSizes = f.cell.platform.queues.findFittingSizes(f.free)
+	f.sharedSizes = f.planner.fleet.all.queues.findFittingSizes(f.free)
+}
 
-// getSizeClassMask returns the queues of a row whose size class the free power reaches.
-func (f *fill) getSizeClassMask() uint64 {
-	if f.free.Power <= 0 || f.missCount >= maxMissesPerFill {
-		return 0
+// appendCursors appends a cursor for each queue in one row that has one of sizes, and a waiter that fits.
+func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int, sizes uint64) []queueCursor {
+	for mask := queues.occupied[row] & sizes; mask != 0; mask &= mask - 1 {
+		if cursor := (queueCursor{entry: queues.rows[row][bits.TrailingZeros64(mask)].first}); f.seekFittingWaiter(&cursor) {
+			cursors = append(cursors, cursor)
+		}
 	}
-	return 1<<(getSizeClass(f.free.Power)+1) - 1
+	return cursors
 }
 
 // fillFromRow merges the queues of one row by score. It returns false if it has stopped at maxChangesPerPass.
 func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
-	cursors := p.scratch.cursors[:0]
-	for _, queues := range [...]*waitQueues{&f.cell.platform.queues, &p.fleet.all.queues} {
-		for mask := queues.occupied[row] & f.getSizeClassMask(); mask != 0; mask &= mask - 1 {
-			if cursor := (queueCursor{entry: queues.rows[row][bits.TrailingZeros64(mask)].first}); f.seekFittingWaiter(&cursor) {
-				cursors = append(cursors, cursor)
-			}
-		}
-	}
+	cursors := f.appendCursors(p.scratch.cursors[:0], &f.cell.platform.queues, row, f.pinnedSizes)
+	cursors = f.appendCursors(cursors, &p.fleet.all.queues, row, f.sharedSizes)
 	p.scratch.cursors = cursors
 	p.committer.AddCost(int64(len(cursors) / 4))
 	for len(cursors) > 0 && f.missCount < maxMissesPerFill {
@@ -154,8 +159,7 @@ func (f *fill) offerLoad(w *waiter) bool {
 	if target := p.findDemotion(task, w); target > w.tier {
 		p.setTier(w, task, target, w.isSelected)
 	} else if level := w.tier; p.startWaiter(f.now, task, f.cell) {
-		p.fleet.all.plan.starts.countStart(f.now, level, w)
-		f.cell.platform.plan.starts.countStart(f.now, level, w)
+		p.fleet.countStart(f.now, level, w, f.cell)
 		f.updateFreeLoad()
 	} else {
 		return false
@@ -164,12 +168,13 @@ func (f *fill) offerLoad(w *waiter) bool {
 	return true
 }
 
-// canFinish reports whether the waiter could finish on the cell if it needed no margins. It spares most misses the reading of a record.
+// canFinish reports whether the waiter could finish on the cell with the least margins. It spares most misses the reading of a record.
 func (f *fill) canFinish(w *waiter) bool {
 	demand := timeline.Demand{
 		Load: timeline.Load{Power: w.power, Heat: w.heat}, MinPower: w.minPower, Work: max(1, w.work),
-		Start: f.now, LatestStart: f.now, End: w.end, Headroom: f.headroom,
+		Start: f.now, LatestStart: f.now, End: w.end, MinRun: int64(w.minRun), Headroom: f.headroom,
 	}
+	demand.Headroom.Heat += f.cell.getTransferHeadroom(w.heat)
 	profile, found := f.cell.Timeline.Fit(&demand, f.planner.scratch.profile)
 	f.planner.scratch.profile = profile
 	return found
@@ -191,7 +196,7 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if ledger.IsStarted(old) {
 		return p.pullTask(now, old, cell)
 	}
-	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.mustAvoid(now, old, cell) {
+	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.fleet.isHeldFromTask(now, old, cell) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)

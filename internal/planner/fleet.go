@@ -3,8 +3,6 @@ package planner
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
@@ -32,7 +30,7 @@ type fleet struct {
 	platforms map[string]*pool
 	// unranked and changed list the cells with isUnranked and isChanged.
 	unranked, changed []*cellEntry
-	visits            *btree.BTreeG[scheduledVisit]
+	visits            visitHeap
 	// capacity sums the customers' present limits on the schedulable cells.
 	capacity timeline.Load
 	// minShare is less than any tenant's share of capacity.
@@ -41,12 +39,17 @@ type fleet struct {
 	requestedLoad    timeline.Load
 	pinnedPowers     map[string]int64
 	totalPinnedPower int64
+	// liveRequests sums the same tasks in the units of the plan, which gives their mean duration.
+	liveRequests fluid.Amount
+	// queuedWatts sums the power of the queued waiters, selected or not.
+	queuedWatts int64
 	// liveBySize counts the live tasks by the size class of their power.
 	liveBySize     [sizeClassCount]int
 	placementBatch placementBatch
 	// sampleCount numbers the calls of sampleCells.
 	sampleCount uint64
 	engines     engineIndex
+	pressure    cachedPressure
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -59,14 +62,15 @@ type pool struct {
 	plan       poolPlan
 	// power and pinnedPower are a platform's terms of the fleet's power and of fleet.pinnedPowers.
 	power, pinnedPower int64
-	failureLimiters    struct{ critical, others failureLimiter }
+	searchLimiters     searchLimiters
 }
 
 // cellEntry is a cell with what the planner derives for it.
 type cellEntry struct {
 	*ledger.Cell
 	taskFields
-	// name, isSchedulable, isCordoned and validUntil repeat the record, which is rarely in the CPU's cache.
+	// The fields up to isCordoned repeat the record, which is rarely in the CPU's cache.
+	heatLimit, transferHeat int64
 	// validUntil is Never unless stale telemetry would lower the limits.
 	name          string
 	validUntil    int64
@@ -85,10 +89,10 @@ type cellEntry struct {
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
-	// ordinal numbers the cells of a platform.
-	ordinal int
 	// nextFillAt is the earliest time at which the cell next offers its free load.
-	nextFillAt  int64
+	nextFillAt int64
+	// isFillOwed is set if a visit came before that.
+	isFillOwed  bool
 	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64
@@ -96,7 +100,7 @@ type cellEntry struct {
 	lackedHoldersAt int64
 	// sampledAt is the last call of sampleCells that visited the cell.
 	sampledAt uint64
-	cut       cutHistory
+	trend     limitTrend
 	rating    timeline.Load
 }
 
@@ -107,12 +111,12 @@ type taskFields struct {
 	slowed                slowedTasks
 	// rankTolerance is how much more load exits may free before the cell is ranked again.
 	rankTolerance int64
+	obligations   *obligationIndex
 }
 
 func newFleet() fleet {
 	return fleet{
 		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
-		visits:       btree.NewBTreeGOptions(scheduledVisit.precedes, btree.Options{NoLocks: true}),
 		platforms:    map[string]*pool{},
 		pinnedPowers: map[string]int64{},
 	}
@@ -135,7 +139,6 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 		entry = &cellEntry{Cell: cell, name: cell.Name, taskFields: taskFields{platform: f.getOrAddPlatform(record.Platform)}, nextVisitAt: Never}
 		f.cells.Put(cell.Name, entry)
 		f.all.members = append(f.all.members, entry)
-		entry.ordinal = len(entry.platform.members)
 		entry.platform.members = append(entry.platform.members, entry)
 	}
 	if record.Liveness != old.GetLiveness() {
@@ -153,9 +156,10 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	entry.isSchedulable = ledger.IsSchedulable(record)
 	entry.canHostAll = !record.Cordoned && record.Agent.GetProtocolVersion() >= ledger.AgentProtocol
 	entry.validUntil = getValidity(record)
+	entry.heatLimit, entry.transferHeat = record.Telemetry.GetHeatLimit(), record.Telemetry.GetTransferHeat()
 	entry.nextLimitAt = 0
 	entry.unobservedRiseAt = findUnobservedRise(record)
-	entry.cut.observe(now, old, record)
+	entry.trend.observeCell(now, old, record)
 	replaceSupplyLimits(old, record, f.all.plan.supply, entry.platform.plan.supply)
 	if entry.isSchedulable && !entry.isCordoned {
 		f.countLimit(entry, cell.Timeline.At(now).Limit)
@@ -171,7 +175,7 @@ func (f *fleet) removeCell(old *ledgerpb.Cell) {
 	replaceSupplyLimits(old, nil, f.all.plan.supply, entry.platform.plan.supply)
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
-	f.cancelVisit(entry)
+	entry.nextVisitAt = Never
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
 		pool.byFreeLoad.remove(entry)
@@ -188,15 +192,15 @@ func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
 	}
 	f.countTask(old, -1)
 	f.countTask(task, 1)
-	if task != nil || !f.absorbExit(old) {
+	if task != nil || !f.skipRankUpdate(old) {
 		f.markCellsOf(old)
 		f.markCellsOf(task)
 	}
 }
 
-// absorbExit reports whether the end of task needs neither a visit nor a new rank of its cell: in a
+// skipRankUpdate reports whether the end of task needs neither a visit nor a new rank of its cell: in a
 // large fleet, the cell is busy, nothing waits for it, and its rank is still about a bucket from exact.
-func (f *fleet) absorbExit(task *ledgerpb.Task) bool {
+func (f *fleet) skipRankUpdate(task *ledgerpb.Task) bool {
 	if len(f.all.members) < minBatchingCellCount || !ledger.IsStarted(task) || task.Move != nil || f.all.queues.hasWaiters() {
 		return false
 	}
@@ -219,12 +223,14 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if task == nil {
 		return
 	}
-	if f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign); task.Cell == "" {
+	f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign)
+	if task.Cell == "" {
 		return
 	}
 	cell := f.cells.Get(task.Cell)
 	addReservation(f.all.plan.supply, task.Reservation, sign)
 	addReservation(cell.platform.plan.supply, task.Reservation, sign)
+	cell.obligations.countTask(task, sign)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power
 	}
@@ -290,7 +296,7 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 		return
 	}
 	f.countLimit(cell, cell.Timeline.At(now).Limit)
-	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
+	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.trend.predictRamp(now, rampLookahead))
 	key := min(free.Power, free.Heat)
 	if vacancy := cell.GetVacancy(); vacancy.Slots <= 0 {
 		key = 0

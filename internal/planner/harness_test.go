@@ -49,7 +49,7 @@ func newTestShard(t testing.TB, platformCount, cellsPerPlatform int) *testShard 
 	s.planner.BecomeLeader(s.now)
 	for index := range platformCount * cellsPerPlatform {
 		name := fmt.Sprintf("p%d-c%d", index/cellsPerPlatform, index%cellsPerPlatform)
-		s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+		s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
 		s.publish(name, 2000)
 	}
 	return s

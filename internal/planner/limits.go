@@ -2,10 +2,10 @@ package planner
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -15,78 +15,14 @@ import (
 
 // Times, in milliseconds.
 const (
-	// restoreDelay is how long after a fall an unforecast rise takes effect at the earliest.
-	restoreDelay = 3_000
 	// stalenessGrace gives a publisher time to reach a new leader or a reconnected cell.
 	stalenessGrace = 5_000
 	// maxObservationAge is how long before its commit a publication is assumed to have been measured.
 	maxObservationAge = 1_000
-	// Unforecast cuts at most maxRampInterval apart are a ramp, which is expected to
-	// continue for rampLookahead. Closer ones than minRampInterval count as that far apart.
-	minRampInterval = 500
-	maxRampInterval = 3_000
-	rampLookahead   = 4_000
 )
 
 // fallbackPercent of the rated limits, which is what an eclipse leaves, binds a cell with stale telemetry.
 const fallbackPercent = 65
-
-// restoreTimes holds, for each limit, the time before which an unforecast rise has no effect.
-type restoreTimes struct{ power, heat int64 }
-
-// cutHistory remembers when a cell's limits last fell below their forecast, and how fast they are falling.
-type cutHistory struct {
-	restoreAt restoreTimes
-	lastCutAt int64
-	lastCut   timeline.Load
-	// headroom is the further fall that is expected until headroomExpiry.
-	headroom       timeline.Load
-	headroomExpiry int64
-	oscillation    oscillation
-}
-
-// observe notes whether the publication that replaced old, which may be nil, by cell was a cut.
-func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
-	// Stale telemetry is never released.
-	h.oscillation.isDamped = len(cell.Telemetry.GetPublishedLimits()) > 0 && !cell.TelemetryStale
-	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
-		return
-	}
-	fall := findLimit(old.Limits, now).Minus(findLimit(cell.Limits, now))
-	h.oscillation.observe(now, old.Telemetry, cell.Telemetry, fall.Power > 0 || fall.Heat > 0 || now < max(h.restoreAt.power, h.restoreAt.heat))
-	if fall.Power > 0 || cell.Telemetry.PowerLimit < old.Telemetry.GetPowerLimit() {
-		h.restoreAt.power = now + restoreDelay
-	}
-	if fall.Heat > 0 || cell.Telemetry.HeatLimit < old.Telemetry.GetHeatLimit() {
-		h.restoreAt.heat = now + restoreDelay
-	}
-	if fall = (timeline.Load{Power: max(0, fall.Power), Heat: max(0, fall.Heat)}); fall == (timeline.Load{}) {
-		return
-	}
-	if interval := max(minRampInterval, now-h.lastCutAt); interval <= maxRampInterval {
-		// The lesser of two falls is the trend, so one deep step adds no headroom.
-		previous := h.lastCut
-		h.headroom = timeline.Load{
-			Power: min(fall.Power, previous.Power) * rampLookahead / interval, Heat: min(fall.Heat, previous.Heat) * rampLookahead / interval,
-		}
-		h.headroomExpiry = now + interval*3/2
-	}
-	h.lastCutAt, h.lastCut = now, fall
-}
-
-// getHeadroom returns the load that new profiles leave free because the limits are still falling.
-func (h *cutHistory) getHeadroom(now int64) timeline.Load {
-	if now >= h.headroomExpiry {
-		return timeline.Load{}
-	}
-	return h.headroom
-}
-
-// predictFall returns by how much a ramp lowers the limits within lookahead milliseconds.
-func (h *cutHistory) predictFall(now, lookahead int64) timeline.Load {
-	headroom := h.getHeadroom(now)
-	return timeline.Load{Power: headroom.Power * lookahead / rampLookahead, Heat: headroom.Heat * lookahead / rampLookahead}
-}
 
 // findLimitIndex returns the index of the step that holds at time. limits is not empty.
 func findLimitIndex(limits []*ledgerpb.LimitStep, time int64) int {
@@ -133,9 +69,6 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		}
 		record.Telemetry = advanceObservation(now, withDefaultRatings(publication, record.Telemetry), publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if cell != nil {
-			cell.dampLimits(now, record)
-		}
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 		}
@@ -175,31 +108,6 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 	return append([]*ledgerpb.LimitStep{present}, forecast...)
 }
 
-// delayRise returns limits, each kept at or below previous from the time from until its restore time.
-func delayRise(limits, previous []*ledgerpb.LimitStep, from int64, restoreAt restoreTimes) []*ledgerpb.LimitStep {
-	now, end := limits[0].Start, max(restoreAt.power, restoreAt.heat)
-	starts := []int64{from, max(now, restoreAt.power), max(now, restoreAt.heat)}
-	for _, step := range slices.Concat(limits, previous) {
-		starts = append(starts, max(now, step.Start))
-	}
-	slices.Sort(starts)
-	var delayed []*ledgerpb.LimitStep
-	for _, start := range slices.Compact(starts) {
-		if start > end {
-			break
-		}
-		limit, ceiling := findLimit(limits, start), findLimit(previous, start)
-		if from <= start && start < restoreAt.power {
-			limit.Power = min(limit.Power, ceiling.Power)
-		}
-		if from <= start && start < restoreAt.heat {
-			limit.Heat = min(limit.Heat, ceiling.Heat)
-		}
-		delayed = appendLimit(delayed, start, limit)
-	}
-	return append(delayed, limits[findLimitIndex(limits, end)+1:]...)
-}
-
 // appendLimit appends a step to limits unless it repeats the last one.
 func appendLimit(limits []*ledgerpb.LimitStep, start int64, limit timeline.Load) []*ledgerpb.LimitStep {
 	if len(limits) > 0 && findLimit(limits[len(limits)-1:], start) == limit {
@@ -234,10 +142,99 @@ func (p *Planner) fallBackToSafeLimits(now int64, cell *cellEntry) {
 	_ = p.commitLimits(now, cell, record)
 }
 
+// replaceLimits returns a copy of cell with limits, which hold until its next publication.
+func replaceLimits(cell *ledgerpb.Cell, limits []*ledgerpb.LimitStep) *ledgerpb.Cell {
+	record := lifecycle.CopyCell(cell)
+	record.Limits = limits
+	return record
+}
+
 // capLimits returns limits with no step above ceiling.
 func capLimits(limits []*ledgerpb.LimitStep, ceiling timeline.Load) (capped []*ledgerpb.LimitStep) {
 	for _, step := range limits {
 		capped = appendLimit(capped, step.Start, ceiling.Min(timeline.Load{Power: step.Power, Heat: step.Heat}))
 	}
 	return capped
+}
+
+// commitLimits commits record, the next record of cell, together with the shedding
+// that its limits force. cell is nil if it is new.
+func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
+	transaction := p.committer.NewTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	if cell == nil || cell.TaskCount() == 0 {
+		return p.committer.Commit(transaction)
+	}
+	if limits := ledger.ComputeCustomerLimits(record); !cell.Timeline.FitsLimits(limits, now) {
+		plan := p.newCellPlanOf(now, cell, p.state.PeekCellTasks(cell.Cell))
+		plan.shedToLimits(limits)
+		transaction.Tasks = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
+	}
+	return p.committer.Commit(transaction)
+}
+
+// riseTimeout is for how many milliseconds a forecast rise binds after its start
+// without a publication that observes it. The publisher's clock, or its forecast, may be wrong.
+const riseTimeout = 2_000
+
+// findObservedLimit returns the limit that holds at time if only the forecast's falls come true.
+func findObservedLimit(cell *ledgerpb.Cell, time int64) timeline.Load {
+	limit := getObservation(cell.Telemetry)
+	for index := 1; index < len(cell.Limits) && cell.Limits[index].Start <= time; index++ {
+		limit = applyFall(limit, cell.Limits[index-1], cell.Limits[index])
+	}
+	return limit
+}
+
+func getObservation(telemetry *ledgerpb.Telemetry) timeline.Load {
+	return timeline.Load{Power: telemetry.GetPowerLimit() - telemetry.GetAssumedPower(), Heat: telemetry.GetHeatLimit() - telemetry.GetAssumedHeat()}
+}
+
+// applyFall returns limit, lowered to step in what falls from previous to step.
+func applyFall(limit timeline.Load, previous, step *ledgerpb.LimitStep) timeline.Load {
+	if step.Power < previous.Power {
+		limit.Power = min(limit.Power, step.Power)
+	}
+	if step.Heat < previous.Heat {
+		limit.Heat = min(limit.Heat, step.Heat)
+	}
+	return limit
+}
+
+// findUnobservedRise returns when the cell's limits first exceed findObservedLimit, or Never. A cell that
+// is not connected would not receive any shedding, so it keeps its forecast until it returns.
+func findUnobservedRise(cell *ledgerpb.Cell) int64 {
+	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+		return Never
+	}
+	limit := getObservation(cell.Telemetry)
+	for index, step := range cell.Limits {
+		if index > 0 {
+			limit = applyFall(limit, cell.Limits[index-1], step)
+		}
+		if !(timeline.Load{Power: step.Power, Heat: step.Heat}).FitsIn(limit) {
+			return step.Start
+		}
+	}
+	return Never
+}
+
+// findRiseExpiry returns when the cell's rises are withdrawn unless it publishes, or Never.
+func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {
+	if cell.unobservedRiseAt == Never {
+		return Never
+	}
+	return max(cell.unobservedRiseAt+riseTimeout, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
+}
+
+// withdrawRises removes every rise from the limits of a cell that has not observed one in time.
+// Its next publication replaces the limits as usual.
+func (p *Planner) withdrawRises(now int64, cell *cellEntry) {
+	ceiling := findObservedLimit(cell.Record, now)
+	var limits []*ledgerpb.LimitStep
+	for _, step := range cell.Record.Limits[findLimitIndex(cell.Record.Limits, now):] {
+		ceiling = ceiling.Min(timeline.Load{Power: step.Power, Heat: step.Heat})
+		limits = appendLimit(limits, step.Start, ceiling)
+	}
+	_ = p.commitLimits(now, cell, replaceLimits(cell.Record, limits))
 }

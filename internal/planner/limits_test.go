@@ -98,39 +98,45 @@ func TestSlowOscillationSpeedsUpJobsWithoutDecisions(t *testing.T) {
 	expectEqual(t, "power after the oscillation", s.sumPower("task"), 1800)
 }
 
-func TestNewLeaderEndsTheDampingOfAnOscillation(t *testing.T) {
+func TestLedgerHasPublishedLimitsDuringOscillation(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	for _, powerWatts := range []int64{1300, 2000, 1300, 2000} {
+	for _, powerWatts := range []int64{1300, 2000, 1300, 2000, 700, 2000} {
 		s.publish("p0-c0", powerWatts)
+		for _, delay := range []int64{0, hour} {
+			expectEqual(t, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now+delay).Power, powerWatts*watt)
+		}
 		s.advance(second)
 	}
-	getPowerLimit := func() int64 { return findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power }
-	expectEqual(t, "power limit during the oscillation", getPowerLimit(), 1300*watt)
-
-	s.planner = New(s.state)
-	s.planner.BecomeLeader(s.now)
-	s.advance(4 * second)
-
-	expectEqual(t, "power limit under the new leader", getPowerLimit(), 2000*watt)
 }
 
-func TestReelectedLeaderReleasesNoOutdatedLimits(t *testing.T) {
+func TestOscillationKeepsNoTaskWaitingForFreeCell(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherCount int
+		options    []specOption
+	}{"critical on a busy cell": {10, []specOption{asCritical}}, "standard": {}, "batch": {0, []specOption{asBatch}}} {
+		s := newTestShard(t, 1, 1)
+		for range 3 {
+			s.advance(20 * second)
+			s.publish("p0-c0", 200)
+			s.advance(10 * second)
+			s.publish("p0-c0", 2000)
+		}
+		s.submitMany("other", test.otherCount, 100, 10*minute, hour)
+		s.submit(name, 500, 10*minute, hour, test.options...)
+		expectEqual(t, "power of the task that is "+name, s.sumPower(name), 500)
+	}
+}
+
+func TestInterruptedJobResumesAtEachRiseOfOscillation(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	for _, powerWatts := range []int64{1300, 2000, 1300, 2000} {
-		s.publish("p0-c0", powerWatts)
-		s.advance(second)
+	s.submit("a", 1500, 10*minute, hour)
+	for range 4 {
+		s.advance(20 * second)
+		s.publish("p0-c0", 200)
+		s.advance(10 * second)
+		s.publish("p0-c0", 2000)
+		expectEqual(t, "power at a rise", s.sumPower("a"), 1500)
 	}
-	otherLeader := New(s.state)
-	otherLeader.BecomeLeader(s.now)
-	otherLeader.Execute(s.now, newPublishCommand(s.newPublication("p0-c0", 700)))
-	for _, change := range otherLeader.TakeChanges() {
-		s.planner.Observe(change)
-	}
-
-	s.planner.BecomeLeader(s.now)
-	s.advance(minute)
-
-	expectEqual(t, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power, 700*watt)
 }
 
 func TestRampHeadroomBindsOnlyLongJobsWithoutSlack(t *testing.T) {

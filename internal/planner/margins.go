@@ -6,28 +6,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-const (
-	// maxDelaySample bounds, in milliseconds, what a report that an outage has held back adds to an estimate.
-	maxDelaySample = 2_000
-	// maxFinishMargin bounds the finish margin, in milliseconds.
-	maxFinishMargin = 10_000
-	// These factors turn the 90th percentile of a delay into about its 99th.
-	paddingFactor      = 4
-	finishMarginFactor = 3
-)
-
-// These are indexed by GetDataClass.
-var (
-	// exitConcurrency tasks of a batch lengthen its delay by the 90th percentile of a single exit's.
-	exitConcurrency = [2]int64{256, 96}
-	// minBatchDelays are the least such percentiles that are assumed, because a
-	// short delay at a low rate says nothing about the rate that the cluster sustains.
-	minBatchDelays = [2]delayEstimate{25_000, 40_000}
-)
-
-// One in smallerTaskDivisor of a batch's smaller tasks is expected to be still queued when a larger one exits.
-const smallerTaskDivisor = 4
-
 // margins adapts the time that a plan leaves unused to the delays that the shard observes.
 //
 // A job starts later than its profile, which the padding covers. Its exit commits
@@ -56,7 +34,7 @@ func makeExitBatchKey(spec *ledgerpb.Spec, dataClass int) exitBatchKey {
 // above it raises it by nine times the ratio by which one below it lowers it.
 type delayEstimate int64
 
-func (e *delayEstimate) observe(milliseconds int64) {
+func (e *delayEstimate) addSample(milliseconds int64) {
 	const stepDivisor = 512
 	if step := 1 + *e/stepDivisor; 1000*min(milliseconds, maxDelaySample) > int64(*e) {
 		*e += 9*step + 100
@@ -77,11 +55,15 @@ func isContended(task *ledgerpb.Task) bool {
 
 // replaceTask observes the replacement of old by task. Either may be nil.
 func (m *margins) replaceTask(old, task *ledgerpb.Task) {
-	switch wasCounted, isCounted := isContended(old), isContended(task); {
-	case isCounted && !wasCounted:
-		m.countTask(task.Spec, 1)
-	case wasCounted && !isCounted:
+	wasCounted, isCounted := isContended(old), isContended(task)
+	if wasCounted && isCounted && old.Spec.Deadline == task.Spec.Deadline {
+		return
+	}
+	if wasCounted {
 		m.countTask(old.Spec, -1)
+	}
+	if isCounted {
+		m.countTask(task.Spec, 1)
 	}
 }
 
@@ -92,7 +74,8 @@ func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
 		counts = new([sizeClassCount]int32)
 		m.exitBatchSizes[key] = counts
 	}
-	if counts[getSizeClass(spec.Power)] += sign; *counts == [sizeClassCount]int32{} {
+	counts[getSizeClass(spec.Power)] += sign
+	if *counts == [sizeClassCount]int32{} {
 		delete(m.exitBatchSizes, key)
 	}
 }
@@ -100,8 +83,8 @@ func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
 // observeExit samples the delays of a started task whose exit is being committed.
 func (m *margins) observeExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
 	if report.ExitedAt > 0 {
-		m.exitDelays[lifecycle.GetDataClass(task.Spec)].observe(now - report.ExitedAt)
-		m.startDelays[lifecycle.GetDataClass(task.Spec)].observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
+		m.exitDelays[lifecycle.GetDataClass(task.Spec)].addSample(now - report.ExitedAt)
+		m.startDelays[lifecycle.GetDataClass(task.Spec)].addSample((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
 	}
 }
 

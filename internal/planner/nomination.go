@@ -32,7 +32,9 @@ func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (lifecycle.Cau
 
 func (p *Planner) getShortBacklog() int { return max(minShortBacklog, len(p.fleet.all.members)) }
 
-func (p *Planner) isBacklogShort() bool { return len(p.backlog.waiters) < p.getShortBacklog() }
+func (p *Planner) isBacklogShort() bool {
+	return len(p.backlog.waiters)+p.backlog.dormant.count < p.getShortBacklog()
+}
 
 // computeReservationTime returns when a task that waits in the given tier reserves in advance, in a long backlog.
 func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 {
@@ -70,9 +72,9 @@ func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenan
 	if lead == 0 || now >= lifecycle.ComputeExpiry(task)-lead {
 		return p.nominatePlacement(now, task, owner)
 	}
-	hastened := lifecycle.CopyTask(task)
-	ledger.ReviseSpec(hastened).Deadline = task.NeededBy
-	nominee := p.nominatePlacement(now, hastened, owner)
+	expedited := lifecycle.CopyTask(task)
+	ledger.ReviseSpec(expedited).Deadline = task.NeededBy
+	nominee := p.nominatePlacement(now, expedited, owner)
 	if nominee.start == Never {
 		nominee.start = p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	}
@@ -98,15 +100,15 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	rank := p.classifyTask(task, owner)
 	hasPrecedence := rank == classCritical || p.isBelowFairShare(owner)
 	isUrgent := now >= p.computeReservationTime(task, rank.getTier())
-	isEntitled := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(rank))
-	if !isEntitled && !p.isBacklogShort() {
+	mayReserve := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))
+	if !mayReserve && !p.isBacklogShort() {
 		return search.nominateWait(start)
 	}
 
 	// 3. Search for an advance reservation. A lower class only learns when it could have one, until it is urgent.
 	search.demand.LatestStart = latestStart
 	search.searchCells(preferredCells)
-	if search.best != nil && !isEntitled && !isUrgent && rank < classExcess {
+	if search.best != nil && !mayReserve && !isUrgent && rank < classExcess {
 		return search.nominateWait(max(start, estimate(search.getProfile()[0].Start)))
 	}
 
@@ -123,7 +125,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 // considerPreemption returns a plan that serves the task better than the
 // search's result, if the task is entitled to one. A task with precedence
 // postpones others to start sooner. Any other does so only if it is urgent,
-// is interrupted or not small, and nothing else fits. One that needs most of a cell may then also relocate.
+// is interrupted or worth the search, and nothing else fits. One that needs most of a cell may then also relocate.
 func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
 	if s.best != nil {
@@ -139,8 +141,9 @@ func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrg
 	if plan := p.reclaimOverruns(s.now, task, Never); plan != nil {
 		return plan
 	}
-	isInterrupted, isSmall := task.StartedAt != 0, getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses
-	if !hasPrecedence && (!isUrgent || !isInterrupted && (isSmall || rank < classExcess && !p.isBacklogShortFor(rank))) {
+	isInterrupted := task.StartedAt != 0
+	isTooSmall := getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses && !p.costRate.isIdle()
+	if !hasPrecedence && (!isUrgent || !isInterrupted && (isTooSmall || rank < classExcess && !p.isBacklogShortFor(s.now, rank))) {
 		return nil
 	}
 	plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay)

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 func TestUnpinCannotOvertakeSubmission(t *testing.T) {
@@ -25,7 +25,7 @@ func TestUnpinCannotOvertakeSubmission(t *testing.T) {
 	}
 
 	first := change(pin, pb.Refusal_REFUSAL_NONE)
-	d.advance(planner.SubmissionLease)
+	d.advance(replication.SubmissionLease)
 	late := &pb.SubmitCommand{Tenant: "tenant", RequestId: "late", Spec: &pb.Spec{}, SubmissionDeadline: first.SubmissionDeadline}
 	d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: late}}, pb.Refusal_REFUSAL_PIN_EXPIRED)
 	renewed := change(pin, pb.Refusal_REFUSAL_NONE)

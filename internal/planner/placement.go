@@ -49,7 +49,15 @@ func (s *search) searchCells(preferredCells []string) {
 		return
 	}
 	isForNow := s.demand.LatestStart == s.now
-	fleet.sampleCells(s.now, s.task, s.getProbeCount(isForNow), isForNow, s.probeCell)
+	// For a small task in a long backlog the cells are alike, so a busy planner takes the best of a few.
+	probedCount, sufficientCount := 0, probeCount
+	if s.planner.costRate.perMillisecond > busyCostRate/2 && !s.planner.isBacklogShort() && !fleet.isLarge(spec) {
+		sufficientCount = backlogProbeCount
+	}
+	fleet.sampleCells(s.now, s.task, s.getProbeCount(isForNow), isForNow, func(cell *cellEntry) bool {
+		probedCount++
+		return s.probeCell(cell) || s.best != nil && probedCount >= sufficientCount
+	})
 	if isUnconstrained {
 		fleet.placementBatch = placementBatch{cell: s.best, time: s.now}
 	}
@@ -82,7 +90,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	if s.firstHost == nil {
 		s.firstHost = cell
 	}
-	if p.mustAvoid(s.now, s.task, cell) {
+	if p.fleet.isHeldFromTask(s.now, s.task, cell) {
 		return false
 	}
 	demand := s.demand

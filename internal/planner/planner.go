@@ -7,8 +7,8 @@
 // Observe notes which records may need attention, and a tick commits the difference between those
 // records and what they should be. A new leader therefore continues from the ledger alone.
 //
-// The package is pure: it has no I/O, clock, goroutine or floating point, and no
-// result depends on map order. Units are those of ledgerpb.
+// The package is pure: it has no I/O, clock or goroutine, and no result depends on map order. A few estimates
+// use floating point, so a seed may give other decisions on another architecture. Units are those of ledgerpb.
 package planner
 
 import (
@@ -29,18 +29,6 @@ import (
 
 // Never is the result of NextWakeTime when no work is scheduled.
 const Never = timeline.Forever
-
-// These constants of the subpackages are part of the planner's interface.
-const (
-	DefaultCellTimeout     = liveness.DefaultCellTimeout
-	DefaultPlatformTimeout = liveness.DefaultPlatformTimeout
-	DefaultObjectRetention = replication.DefaultObjectRetention
-	MaxArtifactCount       = replication.MaxArtifactCount
-	SubmissionLease        = replication.SubmissionLease
-)
-
-// PlanRestore is replication.PlanRestore.
-var PlanRestore = replication.PlanRestore
 
 // Planner decides for one shard. Every replica has one and calls Observe; only
 // the leader calls the other methods. It is not safe for concurrent use.
@@ -69,6 +57,8 @@ type Planner struct {
 	leaderSince int64
 	fullTenants map[string]bool
 	costRate    costRate
+	// postponedUntil is when the last PostponeOptionalWork ends.
+	postponedUntil int64
 	// finishedTasks is the argument of the ExecuteWithFinished in progress.
 	finishedTasks map[string]*ledgerpb.Task
 
@@ -157,6 +147,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.replicas.CompleteTransaction(transaction)
 }
 
+// observeTask has a counterpart in ListDormantObservers, which must update every index that a dormant task enters.
 func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if old == nil && task == nil {
 		return
@@ -212,6 +203,9 @@ func (p *Planner) SetFullTenants(tenants map[string]bool) { p.fullTenants = tena
 // Execute runs a validated command. Its result may be revealed once the
 // ledger's present sequence has committed.
 func (p *Planner) Execute(now int64, command *ledgerpb.Command) (result *ledgerpb.Result) {
+	if refusal := p.replicas.CheckCancellation(command); refusal != nil {
+		return refusal
+	}
 	now, p.committer.Audit = max(now, p.state.Time()), command.Audit
 	if key := getCallKey(command); key.id != 0 {
 		result = p.executeOnce(now, command, key)
@@ -285,6 +279,10 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.replicas.ReconcileInventory(now, report.Cell, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
+	case *ledgerpb.Report_Storage:
+		return p.liveness.RecordUnpackedBytes(now, report.Cell, kind.Storage.GetUnpackedBytes())
+	case *ledgerpb.Report_RestoreWait:
+		return p.replicas.RecordRestoreWait(now, report.Cell, kind.RestoreWait)
 	case *ledgerpb.Report_Disk:
 		return p.liveness.RecordDiskStatus(now, report.Cell, kind.Disk.GetFault())
 	case *ledgerpb.Report_ReplicaFailure:
@@ -299,8 +297,10 @@ func (p *Planner) Tick(now int64) {
 	p.lastTickTime = now
 	now = max(now, p.state.Time())
 	p.costRate.updateRate(now, p.committer.GetCost())
-	tickLimit := p.committer.GetCost() + commit.TickCost
-	for _, runPhase := range [...]func(int64){p.serveDeadlineTimers, p.maintainDataPlane, p.cancellations.Tick, p.dependencies.Tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
+	tickLimit := p.committer.GetCost() + p.getTickCost(now)
+	p.committer.SetCostLimit(p.committer.GetCost() + commit.TickCost)
+	p.serveDeadlineTimers(now)
+	for _, runPhase := range [...]func(int64){p.maintainDataPlane, p.cancellations.Tick, p.dependencies.Tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
 		p.committer.SetCostLimit(max(tickLimit, p.committer.GetCost()+minPhaseCost))
 		runPhase(now)
 	}

@@ -29,39 +29,61 @@ const (
 // its own, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
 func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) *cellPlan {
-	limiter := p.fleet.findFailureLimiter(task, rank)
+	limiter := p.fleet.findSearchLimiter(task, rank)
 	if limiter != nil && limiter.isExhausted(now) {
 		return nil
 	}
 	var best *cellPlan
-	remainingAttempts, costLimit := preemptionProbeCount, p.committer.GetCost()+maxPreemptionCost
-	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || level == preemptByRelocation) {
-		remainingAttempts = probeCount
-	}
+	sampleCount, remainingAttempts := p.countPreemptionProbes(task, rank, level)
+	costBefore := p.committer.GetCost()
 	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
-	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
+	isScreened := level < preemptByEviction && rank != classCritical && !p.isBacklogShort()
+	demand, relocatedPower := p.newDemand(now, task, lifecycle.ComputeNewInstanceWork(now, task)), int64(0)
+	if level == preemptByRelocation {
+		relocatedPower = task.Spec.Power / minRelocationRatio
+	}
+	p.fleet.sampleCells(now, task, sampleCount, false, func(cell *cellEntry) bool {
+		fall := cell.trend.predictRamp(now, rampLookahead)
+		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
+			return false
+		}
+		if isScreened && fall != (timeline.Load{}) {
+			// The cell's jobs need their slack for the rest of the ramp.
 			return false
 		}
 		if level != preemptByEviction && cell.TaskCount() >= ledger.MaxTasksPerCell {
 			// Only an eviction frees a slot.
 			return false
 		}
-		if _, isBlocked := p.checkHost(task, cell); isBlocked || p.mustAvoid(now, task, cell) {
+		if _, isBlocked := p.checkHost(task, cell); isBlocked || !p.fleet.mayPostponeOn(now, task, cell) {
 			return false
 		}
-		if plan := p.newCellPlan(now, cell); plan.planPreemption(task, start, rank, level) && (best == nil || plan.isBetterThan(best)) {
-			best = plan
-			p.scratch.keepPlan()
+		p.committer.AddCost(2)
+		if !isScreened || cell.hasSpareWork(now, &demand, relocatedPower) {
+			if plan := p.newCellPlan(now, cell); plan.planPreemption(task, start, rank, level) && (best == nil || plan.isBetterThan(best)) {
+				best = plan
+				p.scratch.retainLastPlan()
+			}
 		}
 		remainingAttempts--
-		return remainingAttempts == 0 || p.committer.GetCost() >= costLimit ||
+		return remainingAttempts == 0 || p.committer.GetCost() >= costBefore+maxPreemptionCost ||
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
-	if limiter != nil && best == nil {
-		limiter.failureCount++
+	if limiter != nil {
+		limiter.debt += p.committer.GetCost() - costBefore
 	}
 	return best
+}
+
+// countPreemptionProbes returns how many cells a search for victims samples, and on how many eligible ones it tries.
+func (p *Planner) countPreemptionProbes(task *ledgerpb.Task, rank class, level preemptionLevel) (sampleCount, attemptCount int) {
+	switch {
+	case p.costRate.isIdle():
+		return idleProbeCount, idleProbeCount
+	case p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || level == preemptByRelocation):
+		return probeCount, probeCount
+	}
+	return probeCount, preemptionProbeCount
 }
 
 // planPreemption adds the task, which has the class rank, to the plan from earliestStart on, if others can yield to it.

@@ -25,12 +25,17 @@ func runRandomCommands(t *testing.T, seed uint64) *testShard {
 	heldPowers := map[string]int64{}
 	for step := range 400 {
 		s.changes = nil
+		committedTasks := maps.Clone(s.tasks)
 		s.tryCommand(s.drawCommand(random, step))
+		if random.IntN(3) == 0 {
+			s.tryWithFinished(s.drawAmendCommand(random, step))
+		}
 		s.advance(random.Int64N(3) * random.Int64N(300))
 		if random.IntN(20) == 0 {
 			for _, change := range slices.Backward(s.changes) {
 				s.planner.Observe(s.state.Revert(change))
 			}
+			s.tasks = committedTasks
 			s.planner.BecomeLeader(s.now)
 		}
 		s.settle()
@@ -85,6 +90,16 @@ func (s *testShard) drawCommand(random *rand.Rand, step int) *pb.Command {
 		spec.EarliestStart = s.now + random.Int64N(10*second)
 	}
 	return newSubmitCommand(fmt.Sprint(tenant, "/", step), spec)
+}
+
+// drawAmendCommand updates or requeues the task of a recent step, if that step submitted one.
+func (s *testShard) drawAmendCommand(random *rand.Rand, step int) *pb.Command {
+	requestID := fmt.Sprint("tenant0/", step-random.IntN(60))
+	changes := &pb.Amendment{Deadline: s.now + random.Int64N(60*second), Priority: umbrav1.Priority(random.IntN(4))}
+	if task := s.tasks[requestID]; task != nil && ledger.IsFinished(task) {
+		return newRequeueCommand(requestID, changes)
+	}
+	return newUpdateCommand(requestID, changes)
 }
 
 // checkPowerQuotas fails if a tenant's power has grown since heldPowers, which it updates, and is above its quota.

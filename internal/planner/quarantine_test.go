@@ -88,6 +88,56 @@ func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
 	}
 }
 
+func TestOutageThatCellsShareQuarantinesNone(t *testing.T) {
+	failCopies := func(s *testShard, targets []string) {
+		for _, target := range targets {
+			for _, reporter := range []string{"p0-c0", "p0-c1", "p0-c2"} {
+				s.planner.liveness.RecordCopyFailure(s.now, reporter, target, 0)
+			}
+		}
+		s.collectChanges()
+	}
+	expectNoQuarantine := func(s *testShard) {
+		for cell := range s.state.Cells("") {
+			expectEqual(s, "quarantine of "+cell.Name, cell.Record.Quarantine.GetReason(), "")
+		}
+	}
+	t.Run("of the backplanes", func(t *testing.T) {
+		s := newTestShard(t, 2, 3)
+		for range 10 {
+			failCopies(s, []string{"p0-c0", "p0-c1", "p1-c0", "p1-c1", "p1-c2"})
+			s.advance(second)
+		}
+		expectNoQuarantine(s)
+	})
+	t.Run("of the sensors", func(t *testing.T) {
+		s := newTestShard(t, 2, 3)
+		failCopies(s, []string{"p1-c0"})
+		for _, isLost := range []bool{true, false} {
+			s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p1-c0", Kind: &pb.Report_Sensor{Sensor: &pb.SensorReport{Lost: isLost}}}}})
+			s.advance(5 * second)
+		}
+		failCopies(s, []string{"p1-c0"})
+		expectNoQuarantine(s)
+	})
+}
+
+func TestFailedCopiesQuarantineOnlyACellThatSendsHeartbeats(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		s := newTestShard(t, 2, 3)
+		s.advance(second)
+		s.silentCells = map[string]bool{"p1-c0": isSilent}
+		for range 16 {
+			for _, reporter := range []string{"p0-c0", "p0-c1"} {
+				s.planner.liveness.RecordCopyFailure(s.now, reporter, "p1-c0", 0)
+			}
+			s.collectChanges()
+			s.advance(second / 4)
+		}
+		expectEqual(t, fmt.Sprintf("quarantine with isSilent=%v", isSilent), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), !isSilent)
+	}
+}
+
 func TestLedgerRefusesRewindOverReservation(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("job", 100, minute, hour)

@@ -46,11 +46,28 @@ func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t !=
 // one for the others. A row has a queue for each size class, so a fill skips those that cannot fit unseen.
 type waitQueues struct {
 	count int
-	// standardCount counts the waiters above tierBatch.
-	standardCount int
+	// standardCount counts the waiters above tierBatch, and largeStandardCount the large ones among them.
+	standardCount, largeStandardCount int
 	// occupied has a bit for each queue of a row that is not empty.
 	occupied [2 * queuedTierCount]uint64
+	sizes    [sizeClassCount]sizeSummary
 	rows     [2 * queuedTierCount]*[sizeClassCount]waiterList
+}
+
+// sizeSummary bounds the lowest loads of a pool's waiters in one size class from below, until none is left.
+type sizeSummary struct{ count, minPower, minHeat int64 }
+
+// findFittingSizes returns a bit for each size class in which a waiter may run within free.
+func (q *waitQueues) findFittingSizes(free timeline.Load) (mask uint64) {
+	if q.count == 0 || free.Power <= 0 {
+		return 0
+	}
+	for sizeClass, size := range q.sizes[:getSizeClass(free.Power)+1] {
+		if size.count > 0 && size.minPower <= free.Power && size.minHeat <= max(0, free.Heat) {
+			mask |= 1 << sizeClass
+		}
+	}
+	return mask
 }
 
 // poolEntry is the membership of a waiter in the queues and the plan of one pool.
@@ -77,10 +94,26 @@ func (q *waitQueues) add(entry *listEntry, w *waiter) {
 	q.rows[row][w.sizeClass].insert(entry, w, w.rank)
 	q.occupied[row] |= 1 << w.sizeClass
 	q.count++
-	if w.tier < tierBatch {
-		q.standardCount++
+	size := &q.sizes[w.sizeClass]
+	if size.count == 0 {
+		size.minPower, size.minHeat = w.minPower, w.minHeat
+	}
+	*size = sizeSummary{size.count + 1, min(size.minPower, w.minPower), min(size.minHeat, w.minHeat)}
+	q.countStandard(w, 1)
+}
+
+func (q *waitQueues) countStandard(w *waiter, sign int) {
+	if w.tier >= tierBatch {
+		return
+	}
+	q.standardCount += sign
+	if w.isLarge {
+		q.largeStandardCount += sign
 	}
 }
+
+// countSmallStandard counts the standard waiters that load accumulating on a cell can start. A cell must drain for a large one.
+func (q *waitQueues) countSmallStandard() int { return q.standardCount - q.largeStandardCount }
 
 func (q *waitQueues) remove(entry *listEntry) {
 	row, sizeClass := entry.waiter.getRow(), entry.waiter.sizeClass
@@ -89,13 +122,21 @@ func (q *waitQueues) remove(entry *listEntry) {
 		q.occupied[row] &^= 1 << sizeClass
 	}
 	q.count--
-	if entry.waiter.tier < tierBatch {
-		q.standardCount--
-	}
+	q.sizes[sizeClass].count--
+	q.countStandard(entry.waiter, -1)
 }
 
-// computeRank returns the task's key in the queues of its tier: the least slack first.
+// computeRank returns the task's key in the queues of its tier. A task that was told that it starts promptly is due then.
 func computeRank(task *ledgerpb.Task) int64 {
+	rank, decision := computeUrgencyRank(task), task.Decision
+	if wait := decision.WindowStart - decision.DecidedAt; 0 < wait && wait <= promptWait && !decision.WindowReserved && !decision.WindowUnlikely {
+		return min(rank, roundDown(decision.WindowStart, promptWait/4))
+	}
+	return rank
+}
+
+// computeUrgencyRank returns a key that puts the least slack first.
+func computeUrgencyRank(task *ledgerpb.Task) int64 {
 	rank := roundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
 	if ledger.IsStarted(task) || lifecycle.HasLostReservation(task) {
 		return rank - displacedRankLead
@@ -135,6 +176,7 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 		pool.queues.add(&w.entries[index].listEntry, w)
 	}
 	f.addToPlans(w)
+	f.queuedWatts += w.request.Power
 	f.countStandardDemand(w, w.request)
 }
 
@@ -143,6 +185,7 @@ func (f *fleet) dequeueWaiter(w *waiter) {
 		return
 	}
 	f.removeFromPlans(w)
+	f.queuedWatts -= w.request.Power
 	f.countStandardDemand(w, fluid.Amount{}.Minus(w.request))
 	for index := range w.entries {
 		w.entries[index].pool.queues.remove(&w.entries[index].listEntry)

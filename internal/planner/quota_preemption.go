@@ -88,12 +88,12 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 	limits, usage := owner.limits, *owner
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
-	blockingCause, isExceeded := limits.check(task, &usage)
+	blockingCause, isExceeded := limits.findExcess(task, &usage)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		usage.reserved.Power -= candidate.power
 		usage.reservedWork -= candidate.work
-		blockingCause, isExceeded = limits.check(task, &usage)
+		blockingCause, isExceeded = limits.findExcess(task, &usage)
 		return isExceeded && len(victimIDs) < maxQuotaVictims
 	})
 	p.committer.AddCost(int64(len(victimIDs) / 4))

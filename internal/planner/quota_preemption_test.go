@@ -53,3 +53,18 @@ func TestCancellingAQuotaWaiterReleasesLowerPriorities(t *testing.T) {
 
 	s.expectStatus("batch", pb.Status_STATUS_STARTED)
 }
+
+func TestJobThatLosesItsQuotaAfterItsEstimatedEndIsDecidedBeforeItsDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.hasManualExits = true
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	silent := s.submit("silent", 800, 5*second, 9*second)
+	s.advance(5*second + 100)
+	s.submit("critical", 800, minute, 2*minute, asCritical)
+	s.expectDecision("silent", deferred, "QUOTA_EXCEEDED")
+
+	for s.now < silent.Spec.Deadline {
+		s.advance(100)
+		s.checkDeferrals()
+	}
+}

@@ -67,6 +67,9 @@ func (s *ratingSet) getBest(now int64) timeline.Load {
 
 // getBestRating returns the most that any one cell which spec allows can provide of each resource, or zero if there is no such cell.
 func (f *fleet) getBestRating(now int64, spec *ledgerpb.Spec) (best timeline.Load) {
+	if len(spec.Platforms) == 0 {
+		return f.all.ratings.getBest(now)
+	}
 	var buffer [4]*pool
 	for _, pool := range f.listPools(spec, buffer[:0]) {
 		best = best.Max(pool.ratings.getBest(now))

@@ -19,9 +19,13 @@ func newPointPlane(t *testing.T) *dataPlane {
 }
 
 func (d *dataPlane) registerWithPoints(cell string, diskID, bootID uint64) {
+	d.registerWithStorage(cell, diskID, bootID, 1<<40)
+}
+
+func (d *dataPlane) registerWithStorage(cell string, diskID, bootID uint64, storageBytes int64) {
 	delete(d.silent, cell)
 	d.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
-		Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: diskID, BootId: bootID, StorageBytes: 1 << 40, SupportsRecoveryPoints: true},
+		Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: diskID, BootId: bootID, StorageBytes: storageBytes, SupportsRecoveryPoints: true},
 	}}}, pb.Refusal_REFUSAL_NONE)
 }
 
@@ -141,7 +145,10 @@ func TestJobResumesFromNewestSurvivingPoint(t *testing.T) {
 			d.advance(4 * second)
 			d.registerWithPoints("p0-c0", 2, 2)
 			d.silent[partner] = true
-			d.advance(6 * minute)
+			for range 7 {
+				d.advance(minute)
+				d.reportRestoreWait(d.state.Cell("p0-c0"))
+			}
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -165,3 +165,10 @@ func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledge
 	}
 	return result
 }
+
+// RetryTask implements replication.Planner.
+func (p *Planner) RetryTask(now int64, id uint64) {
+	if w := p.backlog.waiters[id]; w != nil && w.reservedCell == nil {
+		p.retryWaiter(now, w)
+	}
+}

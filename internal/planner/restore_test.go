@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 // restore makes the shard's present state a backup that is restored after lostTime milliseconds.
 func (s *testShard) restore(lostTime int64) {
 	s.now += lostTime
-	for _, transaction := range PlanRestore(s.state, s.now) {
+	for _, transaction := range replication.PlanRestore(s.state, s.now) {
 		s.state.Load(transaction)
 	}
 	s.planner = New(s.state)
@@ -41,4 +42,31 @@ func TestRestoreReportNamesTheTasksThatMayRunAgain(t *testing.T) {
 	if names := s.planner.replicas.ReadRestoreReport().MayRunAgain; len(names) != 1 || names[0].RequestId != "unfinished" {
 		t.Errorf("may_run_again = %v, expected only the unfinished task", names)
 	}
+}
+
+func TestRestoredTasksStayLiveUntilCellsHaveListedTheirOutputs(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	producer := s.submit("producer", 100, 1000, minute, asProgram, dependingOn())
+	consumer := s.submit("consumer", 100, 1000, 10*hour, asProgram, dependingOn("producer"))
+	s.submit("unstarted", 100, 1000, minute, asProgram, dependingOn("producer"))
+	s.submit("blocked", 100, 1000, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(hour)
+	s.register("p0-c0", s.state.Cell("p0-c0").Record.Agent)
+	s.advance(10 * second)
+	s.expectRefusal(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("producer")}}, pb.Refusal_REFUSAL_EXHAUSTED, "no inventory")
+	s.expectRefusal(newCancelTasksCommand(1, &pb.Cancellation{Tenant: "default"}), pb.Refusal_REFUSAL_EXHAUSTED, "no inventory")
+
+	for _, task := range []*pb.Task{producer, consumer} {
+		result := &pb.Checkpoint{Content: &pb.Content{Epoch: 1, Sequence: 1, ResultTree: make([]byte, 32), ResultBytes: 1}, OutputCount: 1}
+		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{{ObjectId: task.Id, Checkpoint: result}}, IsLast: task == consumer}
+		s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Inventory{Inventory: inventory}}}})
+		s.advance(second)
+		s.expectStatus(task.RequestId, pb.Status_STATUS_FAILED)
+		expectEqual(t, "outputs of "+task.RequestId, s.tasks[task.RequestId].Checkpoint.GetOutputCount(), 1)
+	}
+
+	s.execute(&pb.Command{Kind: &pb.Command_FinishRestore{FinishRestore: &pb.FinishRestoreCommand{}}})
+	s.advance(restorePollInterval)
+	s.expectStatus("unstarted", pb.Status_STATUS_REJECTED)
+	s.expectDecision("blocked", rejected, "DEPENDENCY_FAILED")
 }

@@ -18,7 +18,7 @@ import (
 func (p *Planner) RewindTime(now int64) bool {
 	wrongTime := p.state.Time()
 	for _, task := range p.state.Tasks() {
-		if task.Cell != "" || task.Restart != nil {
+		if task.Cell != "" || task.Restart != nil || task.Recovery.GetWaitUntil() != 0 {
 			_ = p.committer.CommitTasks(wrongTime, releaseReservation(wrongTime, now, task))
 		}
 	}
@@ -40,6 +40,9 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	task.Move = nil
 	if restart := old.Restart; restart != nil {
 		task.Restart = &ledgerpb.Restart{Count: restart.Count, NotBefore: min(restart.NotBefore, now)}
+	}
+	if old.Recovery.GetWaitUntil() != 0 {
+		lifecycle.EditRecovery(task).WaitUntil = 0
 	}
 	if ledger.HasAdvanceReservation(old) {
 		task.Cell = ""

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -120,8 +121,17 @@ func (s *sampler) visitEmptiest(index *loadIndex, lowestBucket, count int, visit
 // visitSome visits up to count of cells, at equal strides from a pseudorandom offset.
 func (s *sampler) visitSome(cells []*cellEntry, count int, visit func(*cellEntry) bool) bool {
 	count = min(count, s.remaining, len(cells))
+	getCell := func(position int) *cellEntry { return cells[(s.seed+position*(len(cells)/count))%len(cells)] }
 	for position := range count {
-		cell := cells[(s.seed+position*(len(cells)/count))%len(cells)]
+		// On a fleet that is not full, the first cell suffices.
+		if position%probeChunkLength == 1 && count-position > 1 {
+			chunk := make([]*cellEntry, 0, probeChunkLength)
+			for next := position; next < min(count, position+probeChunkLength); next++ {
+				chunk = append(chunk, getCell(next))
+			}
+			prefetchProbes(chunk)
+		}
+		cell := getCell(position)
 		if cell.sampledAt != s.fleet.sampleCount && cell.positions[fleetLevel].isPresent {
 			cell.sampledAt = s.fleet.sampleCount
 			s.remaining--
@@ -131,4 +141,17 @@ func (s *sampler) visitSome(cells []*cellEntry, count int, visit func(*cellEntry
 		}
 	}
 	return false
+}
+
+// probeChunkLength cells are prefetched together.
+const probeChunkLength = 8
+
+func prefetchProbes(cells []*cellEntry) {
+	prefetch.Structs(cells)
+	for _, cell := range cells {
+		prefetch.Struct(&cell.Timeline)
+	}
+	for _, cell := range cells {
+		cell.Timeline.Prefetch(4)
+	}
 }

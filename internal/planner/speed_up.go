@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -14,7 +15,9 @@ import (
 type slowedTask struct {
 	id uint64
 	// Before checkAt, the task is worth a new profile only if neededPower is free.
-	checkAt, neededPower     int64
+	checkAt, neededPower int64
+	// minGain is the least free power that is worth a new profile at any time.
+	minGain                  int32
 	isCovered, isOverrunning bool
 }
 
@@ -26,7 +29,7 @@ func (s slowedTasks) findIndex(id uint64) (int, bool) {
 }
 
 func (s *slowedTasks) addTask(task *ledgerpb.Task) {
-	entry := slowedTask{id: task.Id, isCovered: lifecycle.ComputeUncoveredWork(task) == 0, isOverrunning: ledger.IsOverrunning(task)}
+	entry := slowedTask{id: task.Id, isCovered: lifecycle.ComputeUncoveredWork(task) == 0, isOverrunning: ledger.IsOverrunning(task), minGain: int32(min(task.Spec.Power/8, math.MaxInt32))}
 	if entry.isCovered {
 		entry.readProfile(task.WorkTime, task)
 	}
@@ -59,7 +62,7 @@ func (e *slowedTask) readProfile(now int64, task *ledgerpb.Task) {
 		}
 	}
 	if power < spec.Power {
-		e.neededPower = max(spec.MinPower-power, spec.Power/8)
+		e.neededPower = max(spec.MinPower-power, int64(e.minGain))
 	}
 }
 
@@ -69,6 +72,9 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 	freePower, changeCount := cell.Timeline.At(now).Free().Power, 0
 	for index := 0; index < len(cell.slowed); index++ {
 		entry := &cell.slowed[index]
+		if entry.isCovered && freePower < int64(entry.minGain) {
+			continue
+		}
 		if entry.isCovered && now >= entry.checkAt {
 			entry.readProfile(now, p.state.Task(entry.id))
 		}

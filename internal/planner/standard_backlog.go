@@ -1,7 +1,10 @@
 package planner
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -13,7 +16,10 @@ func (f *fleet) countStandardDemand(w *waiter, request fluid.Amount) {
 	if w.tier >= tierBatch || w.reservedCell != nil {
 		return
 	}
-	f.all.plan.standardDemand = f.all.plan.standardDemand.Plus(request)
+	// A pinned task that its platforms cannot serve takes nothing from the others.
+	if w.isSelected || len(w.entries) > 0 && w.entries[0].pool == f.all {
+		f.all.plan.standardDemand = f.all.plan.standardDemand.Plus(request)
+	}
 	for index := range w.entries {
 		if pool, count := w.entries[index].pool, int64(len(w.entries)); pool != f.all {
 			pool.plan.standardDemand = pool.plan.standardDemand.Plus(fluid.Amount{Power: request.Power / count, Work: request.Work / count})
@@ -47,9 +53,24 @@ func (p *pool) getUrgency(now int64) *urgency {
 	return &plan.urgency
 }
 
+// hasSurplus reports whether the power that soon becomes free in the pool exceeds the work of its standard waiters and arrivals.
+// A batch task may then postpone jobs, because their work moves into time that standard work leaves idle.
+func (f *fleet) hasSurplus(now int64, p *pool) bool {
+	plan := &p.plan
+	if plan.standardDemand.Power == 0 {
+		return true
+	}
+	if now >= plan.surplusExpiresAt {
+		horizon := f.getMeanDuration() * surplusHorizonPercent / 100
+		demand := plan.standardDemand.Plus(predictArrivals(now, plan.inflows[:tierBatch], horizon*surplusArrivalPercent/100))
+		plan.hasSurplus, plan.surplusExpiresAt = p.getSupply(now).MeasureWork(horizon) > demand.Work, now+urgencyInterval
+	}
+	return plan.hasSurplus
+}
+
 // getUrgentPercent returns about how many urgent standard tasks wait for each 100 cells of the pool.
 func (p *pool) getUrgentPercent(now int64) int {
-	percent := 100 * p.queues.standardCount / max(1, len(p.members))
+	percent := 100 * p.queues.countSmallStandard() / max(1, len(p.members))
 	if percent == 0 {
 		return 0
 	}
@@ -61,17 +82,32 @@ func (p *pool) getUrgentPercent(now int64) int {
 	return int(timeline.MulDiv(int64(percent), urgency.urgent+1, urgency.total+1))
 }
 
+// isHeldFrom reports whether the pool holds its small pieces of free load back from the tier.
+func (p *pool) isHeldFrom(now int64, level tier) bool {
+	return level >= tierBatch && p.getUrgentPercent(now) > holdWaiterPercent
+}
+
 // isHeldForStandard reports whether batch tasks may not take the cell's free load.
 // It is never true of a cell with much free load, which the standard tasks evidently cannot use.
 func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
 	return f.all.getUrgentPercent(now)+cell.platform.getUrgentPercent(now) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
 }
 
-// isBacklogShortFor reports whether so few standard tasks wait that an urgent task of the class rank may search although the plan has not selected it.
-func (p *Planner) isBacklogShortFor(rank class) bool {
-	count := p.fleet.all.queues.standardCount
+// isHeldFromTask reports whether the task is a batch task with neither work nor a window to lose, and the cell's free load is held for standard ones.
+func (f *fleet) isHeldFromTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !lifecycle.HasLostReservation(task) && f.isHeldForStandard(now, cell)
+}
+
+// mayPostponeOn reports whether the task may make the cell's jobs yield.
+func (f *fleet) mayPostponeOn(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	return !f.isHeldFromTask(now, task, cell) || f.hasSurplus(now, f.all) && f.hasSurplus(now, cell.platform)
+}
+
+// isBacklogShortFor reports whether so little standard work waits that an urgent task of the class rank may search although the plan has not selected it.
+func (p *Planner) isBacklogShortFor(now int64, rank class) bool {
+	all := p.fleet.all
 	if rank >= classExcess {
-		return count < entitledBacklogFactor*p.getShortBacklog()
+		return all.queues.standardCount < entitledBacklogFactor*p.getShortBacklog()
 	}
-	return 100*count < holdWaiterPercent*len(p.fleet.all.members)
+	return 100*all.queues.countSmallStandard() < holdWaiterPercent*len(all.members) || p.fleet.hasSurplus(now, all)
 }

@@ -343,7 +343,7 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	if holdsReservation(task) {
 		return lifecycle.Cause{}, false
 	}
-	cause, isExceeded := owner.limits.check(task, owner)
+	cause, isExceeded := owner.limits.findExcess(task, owner)
 	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
 		cause, isExceeded = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0), true
 	}
@@ -353,8 +353,8 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	return cause, isExceeded
 }
 
-// check returns the limit that the task would exceed on top of the usage of owner, if any.
-func (limits quota) check(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
+// findExcess returns the limit that the task would exceed on top of the usage of owner, if any.
+func (limits quota) findExcess(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
 	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 	if available := limits.runningPower - owner.reserved.Power; limits.runningPower > 0 && task.Spec.Power > available {
 		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)), true

@@ -16,15 +16,29 @@ const (
 	// segment by its length over supplyPrecisionDivisor, so that a plan has few distinct times.
 	rankPrecisionDivisor   = 16
 	supplyPrecisionDivisor = 16
-	// A wait of up to maxMeasuredWait is estimated from the starts in the last one or two startRateWindow.
-	// Only blockingPercent of the power ahead then counts, since most of it waits for larger pieces.
-	maxMeasuredWait = 4_000
-	startRateWindow = 2_048
-	blockingPercent = 30
 	// Arrivals count as inflowPercent of their rate, because cells cannot be filled completely.
 	inflowPercent = 120
-	// A waiter leaves the plan when its start is late by a quarter of its wait, and by minOverdueDelay.
-	minOverdueDelay = 1_000
+	// A waiter leaves the plan when its start is late by a quarter of its wait, and by minWindowTolerance.
+	minWindowTolerance = 1_000
+)
+
+// Estimated windows: journal/honest-windows.md.
+const (
+	// A short wait is estimated from recent starts. It is at most the live tasks' mean duration over shortWaitDivisor, but within minShortWait
+	// and maxShortWait. Only blockingPercent of the power ahead then counts, since most of it waits for larger pieces.
+	shortWaitDivisor = 16
+	minShortWait     = 4_000
+	maxShortWait     = 1_800_000
+	blockingPercent  = 30
+	// If at most maxPromptWaiters of a task's size are ahead, and they take at most promptWaitPercent of a
+	// short wait, no other waiter counts. The stated wait is then at least promptWait.
+	maxPromptWaiters  = 8
+	promptWaitPercent = 75
+	promptWait        = 1_000
+	// A task that arrivals keep overtaking starts when it has lateStartPercent of its slack left.
+	lateStartPercent = 15
+	// overtakingSampleCount is about how many arrivals the measure of overtaking averages.
+	overtakingSampleCount = 16
 )
 
 // Advance reservations: journal/booking.md.
@@ -64,6 +78,10 @@ const (
 	urgencyInterval = 250
 	// No load is held unless minUrgentPercent of the waiting standard work is urgent.
 	minUrgentPercent = 50
+	// A surplus is measured over surplusHorizonPercent of the live tasks' mean duration. The arrivals in
+	// that time are expected to do surplusArrivalPercent of their work in it. See journal/goodput-losses.md.
+	surplusHorizonPercent = 70
+	surplusArrivalPercent = 70
 )
 
 // The search for a cell: journal/planner-cost.md and journal/weak-workloads.md.
@@ -82,8 +100,6 @@ const (
 	minBatchingCellCount    = 1024
 	maxPlacementBatchLength = 16
 	minBusyTasks            = 16
-	// A cell that suits other tasks better takes any task if 1/idleLoadDivisor of its limit is free.
-	idleLoadDivisor = 8
 )
 
 // The search for a waiter: journal/planner-cost.md.
@@ -103,9 +119,19 @@ const (
 	// critical, has work to lose or relocates others. maxPreemptionCost ends it among cells with very many tasks.
 	preemptionProbeCount = 16
 	maxPreemptionCost    = 3 * commit.TickCost
+	// A planner whose rate of cost is below idleCostRate has the time for idleProbeCount cells instead; see journal/goodput-losses.md.
+	idleProbeCount = 64
+	idleCostRate   = busyCostRate / 4
+	// In a long backlog, a plan is made only on a cell that can spare the task's work and unusablePercent
+	// of its limits; see journal/full-fleet-speed.md. The index for that lasts for obligationLifetime.
+	unusablePercent    = 8
+	obligationLifetime = 10_000
 	// maxPreemptionRounds bounds how often a task is fitted again around the jobs that could not yield.
 	maxPreemptionRounds = 3
-	// An urgent task may postpone others if it is at most preemptingSizeClasses below a large one.
+	// A job that yields a part of an overcommit has fewer than maxInterruptedGrants, and halves that part until maxInterruptionAttempts; see journal/goodput-losses.md.
+	maxInterruptedGrants    = 12
+	maxInterruptionAttempts = 3
+	// An urgent task may postpone others if it is at most preemptingSizeClasses below a large one, or if the planner is idle.
 	preemptingSizeClasses = 4
 	// A task with precedence preempts others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
@@ -147,10 +173,46 @@ const (
 	// minRun is the shortest run that is planned before a suspension, or the duration over minRunDivisor if that is less.
 	minRun        = 500
 	minRunDivisor = 16
+)
+
+// Margins that follow observed delays: journal/margins.md.
+const (
+	// maxDelaySample bounds what a report that an outage has held back adds to an estimate.
+	maxDelaySample  = 2_000
+	maxFinishMargin = 10_000
+	// These factors turn the 90th percentile of a delay into about its 99th.
+	paddingFactor      = 4
+	finishMarginFactor = 3
+	// One in smallerTaskDivisor of a batch's smaller tasks is expected to be still queued when a larger one exits.
+	smallerTaskDivisor = 4
+)
+
+// The margin of a batch of exits, indexed by lifecycle.GetDataClass: journal/margins.md.
+var (
+	// exitConcurrency tasks of a batch lengthen its delay by the 90th percentile of a single exit's.
+	exitConcurrency = [2]int64{256, 96}
+	// minBatchDelays are the least such percentiles that are assumed, because a
+	// short delay at a low rate says nothing about the rate that the cluster sustains.
+	minBatchDelays = [2]delayEstimate{25_000, 40_000}
+)
+
+// The prediction of falls: journal/oscillation.md and journal/weak-workloads.md.
+const (
+	// restoreDelay is for how long after a fall, or after a predicted one that has not come, a rise is expected not to last.
+	restoreDelay = 3_000
+	// Falls at most maxRampInterval apart are a ramp. Closer ones than minRampInterval count as that far apart.
+	minRampInterval = 500
+	maxRampInterval = 3_000
 	// A profile leaves headroom for rampLookahead of a ramp. minRampLookahead reaches the next publication, and suffices for a job with
 	// yieldingSlackFactor times its run time as slack.
+	rampLookahead       = 4_000
 	minRampLookahead    = 1_000
 	yieldingSlackFactor = 3
+	// A limit oscillates if it falls by more than itself over minStepDivisor, after a rise and within maxOscillationPeriod of its last fall.
+	minStepDivisor       = 16
+	maxOscillationPeriod = 60_000
+	// An oscillation keeps no task waiting for a cell that has 1/unboundLoadDivisor of its limit free.
+	unboundLoadDivisor = 2
 )
 
 // Timers: journal/planner-cost.md and journal/bounded-ticks.md.
@@ -173,6 +235,8 @@ const (
 const (
 	// minPhaseCost is what each phase of a Tick gets even beyond commit.TickCost, so that none starves.
 	minPhaseCost = 100
+	// postponedTickCost replaces commit.TickCost while requests wait; see journal/full-fleet-speed.md.
+	postponedTickCost = 200
 	// maxChangesPerPass bounds the tasks that a visit speeds up, starts or demotes
 	// before the Tick may end, and maxDueVisits the cells that it ranks again because time has passed.
 	maxChangesPerPass = 64
@@ -190,9 +254,9 @@ const (
 	maxLateness = 1_000
 )
 
-// After maxFailedSearches in failedSearchPeriod milliseconds, the tasks that are pinned to a platform
-// preempt nothing until the next period. See journal/full-load.md.
+// The searches for preemption of one kind of task that is pinned to a platform may cost pinnedSearchBurst
+// at once, and pinnedSearchCostRate in each millisecond. See journal/full-load.md.
 const (
-	maxFailedSearches  = 8
-	failedSearchPeriod = 250
+	pinnedSearchBurst    = 10 * commit.TickCost
+	pinnedSearchCostRate = 8
 )

@@ -1,49 +1,63 @@
 package planner
 
-// scheduledVisit is the time at which a cell's free load next changes by itself.
+// scheduledVisit is the time at which a cell's free load next changes by itself. It is void unless that is the cell's nextVisitAt.
 type scheduledVisit struct {
 	time int64
 	cell *cellEntry
 }
 
-func (a scheduledVisit) precedes(b scheduledVisit) bool {
-	return a.time < b.time || a.time == b.time && a.cell.name < b.cell.name
+// visitHeap is a binary heap by time. It keeps void visits until they are due, so a change touches no other cell.
+type visitHeap []scheduledVisit
+
+func (h *visitHeap) push(visit scheduledVisit) {
+	*h = append(*h, visit)
+	h.siftUp(len(*h)-1, visit)
 }
 
-// scheduleVisit has the cell visited at time or earlier.
-func (f *fleet) scheduleVisit(cell *cellEntry, time int64) {
-	if time < cell.nextVisitAt {
-		f.cancelVisit(cell)
-		cell.nextVisitAt = time
-		f.visits.Set(scheduledVisit{time, cell})
+func (h visitHeap) siftUp(index int, visit scheduledVisit) {
+	for ; index > 0 && h[(index-1)/2].time > visit.time; index = (index - 1) / 2 {
+		h[index] = h[(index-1)/2]
 	}
+	h[index] = visit
 }
 
-func (f *fleet) cancelVisit(cell *cellEntry) {
-	if cell.nextVisitAt != Never {
-		f.visits.Delete(scheduledVisit{cell.nextVisitAt, cell})
-		cell.nextVisitAt = Never
+func (h *visitHeap) pop() scheduledVisit {
+	visits, first, index := *h, (*h)[0], 0
+	for child := 1; child < len(visits); index, child = child, 2*child+1 {
+		if child+1 < len(visits) && visits[child+1].time < visits[child].time {
+			child++
+		}
+		visits[index] = visits[child]
+	}
+	visits.siftUp(index, visits[len(visits)-1])
+	*h = visits[:len(visits)-1]
+	return first
+}
+
+// scheduleVisit has the cell visited at time. A distant visit that is earlier stays, which bounds the void ones.
+func (f *fleet) scheduleVisit(now int64, cell *cellEntry, time int64) {
+	if time < cell.nextVisitAt || time > cell.nextVisitAt && cell.nextVisitAt < now+freeWindow {
+		cell.nextVisitAt = time
+		f.visits.push(scheduledVisit{time, cell})
 	}
 }
 
 // markDueCells marks up to maxDueVisits cells whose visit is due as changed.
 func (f *fleet) markDueCells(now int64) {
-	for range maxDueVisits {
-		first, found := f.visits.Min()
-		if !found || first.time > now {
-			return
+	for count := 0; count < maxDueVisits && len(f.visits) > 0 && f.visits[0].time <= now; count++ {
+		if visit := f.visits.pop(); visit.time == visit.cell.nextVisitAt {
+			visit.cell.nextVisitAt = Never
+			f.markChanged(visit.cell)
 		}
-		f.cancelVisit(first.cell)
-		f.markChanged(first.cell)
 	}
 }
 
 func (f *fleet) getNextVisitTime() int64 {
-	if len(f.changed) > 0 {
+	switch {
+	case len(f.changed) > 0:
 		return 0
-	}
-	if first, found := f.visits.Min(); found {
-		return first.time
+	case len(f.visits) > 0:
+		return f.visits[0].time
 	}
 	return Never
 }

@@ -48,14 +48,9 @@ func readTasks(path string, visit func(*Submit, fluidJob, int)) (*boundBuilder, 
 	if err != nil {
 		return nil, nil, err
 	}
-	reader, err := Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer reader.Close()
 	builder := newBoundBuilder(outline)
 	seed, seenTasks := maphash.MakeSeed(), make(map[uint64]struct{}, outline.SubmitCount)
-	for event, err := range reader.Events() {
+	for event, err := range ReadEvents(path) {
 		if err != nil {
 			return nil, nil, err
 		}

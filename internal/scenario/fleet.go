@@ -15,6 +15,9 @@ const MaxCellCount = 1_000_000
 // MaxCellWatts is the highest limit that the telemetry API accepts.
 const MaxCellWatts = 100_000
 
+// maxMTBFSeconds is the longest mean time between failures that the policy API accepts.
+const maxMTBFSeconds = 200 * 365 * 86400
+
 // Fleet is the first line of a scenario. Cell limits include the safety share.
 //
 // Platforms are named p0, p1, ... and cells p0-c0, p0-c1, ... A cell's index is
@@ -30,7 +33,10 @@ type Fleet struct {
 	TransferHeatWatts      float64 `json:"transfer_heat_watts"`
 	// ApprovalThresholdWatts is the power above which a task needs approval. Zero means never.
 	ApprovalThresholdWatts float64 `json:"approval_threshold_watts,omitempty"`
-	Orbits                 *Orbits `json:"orbits,omitempty"`
+	// These are the mean times between failures that the operator states. Zero leaves the cluster's policy as it is.
+	CellResetMTBFSeconds    float64 `json:"cell_reset_mtbf_seconds,omitempty"`
+	PlatformLossMTBFSeconds float64 `json:"platform_loss_mtbf_seconds,omitempty"`
+	Orbits                  *Orbits `json:"orbits,omitempty"`
 }
 
 // Orbits turns on the orbit and thermal models.
@@ -126,6 +132,8 @@ func (f *Fleet) Validate() error {
 		checkRange("backplane_bits_per_second", f.BackplaneBitsPerSecond, 1000, 1e13),
 		checkRange("transfer_heat_watts", f.TransferHeatWatts, 0, MaxCellWatts),
 		checkRange("approval_threshold_watts", f.ApprovalThresholdWatts, 0, maxWatts),
+		checkRange("cell_reset_mtbf_seconds", f.CellResetMTBFSeconds, 0, maxMTBFSeconds),
+		checkRange("platform_loss_mtbf_seconds", f.PlatformLossMTBFSeconds, 0, maxMTBFSeconds),
 	)
 	if err != nil {
 		return err

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strconv"
 
 	"github.com/tidwall/btree"
 )
@@ -44,20 +46,22 @@ func drawPriority(random *rand.Rand) string {
 	return PriorityBatch
 }
 
-// zipf draws index i with a probability proportional to (i+1)^-exponent. Unlike
+// Zipf draws index i with a probability proportional to (i+1)^-exponent. Unlike
 // rand.Zipf, it allows exponents of 1 and below.
-type zipf struct{ cumulativeWeights []float64 }
+type Zipf struct{ cumulativeWeights []float64 }
 
-func newZipf(count int, exponent float64) zipf {
+// NewZipf returns the distribution over count indexes.
+func NewZipf(count int, exponent float64) Zipf {
 	weights, total := make([]float64, count), 0.0
 	for i := range weights {
 		total += math.Pow(float64(i+1), -exponent)
 		weights[i] = total
 	}
-	return zipf{weights}
+	return Zipf{weights}
 }
 
-func (z zipf) draw(random *rand.Rand) int {
+// DrawIndex is safe for concurrent use.
+func (z Zipf) DrawIndex(random *rand.Rand) int {
 	return sort.SearchFloat64s(z.cumulativeWeights, random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1])
 }
 
@@ -142,5 +146,35 @@ func (m *eventMerger) scheduleLeaderKill(atSeconds float64) {
 func (m *eventMerger) scheduleApproval(fleet *Fleet, task *Submit) {
 	if fleet.NeedsApproval(task.PowerWatts) {
 		m.schedule(&Approve{Header: atTime(task.At + 1), TaskKey: task.TaskKey, Approved: true})
+	}
+}
+
+const (
+	// The length of a job array follows a Pareto distribution with shape 1 between these values.
+	minArrayLength, maxArrayLength = 10, 500
+	// maxArrayPowerWatts keeps one array from being a large part of a scenario's energy.
+	maxArrayPowerWatts = 400
+)
+
+// drawTasks yields count tasks. drawTask returns the one with an index, unless it continues a job array:
+// about arrayFraction of the tasks belong to arrays, whose members differ only in their request IDs.
+func drawTasks(seed uint64, count int, arrayFraction float64, drawTask func(random *rand.Rand, index int) *Submit) iter.Seq[*Submit] {
+	meanLength := minArrayLength * (1 + math.Log(maxArrayLength/minArrayLength))
+	arrayProbability := arrayFraction / (arrayFraction + (1-arrayFraction)*meanLength)
+	return func(yield func(*Submit) bool) {
+		random, arrays := newRandom(seed, streamTasks), newRandom(seed, streamArrays)
+		for index := 0; index < count; {
+			first, length := drawTask(random, index), 1
+			if arrays.Float64() < arrayProbability && first.PowerWatts <= maxArrayPowerWatts {
+				length = int(drawPareto(arrays, minArrayLength, maxArrayLength, 1))
+			}
+			for end := min(count, index+length); index < end; index++ {
+				task := *first
+				task.RequestID = "task-" + strconv.Itoa(index)
+				if !yield(&task) {
+					return
+				}
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -28,6 +29,9 @@ const (
 	failureWarningSeconds = 600
 	failureResetSeconds   = 120
 	failureRepairSeconds  = 3600
+	// The scheduler's defaults for these two are absolute times, so a scaled scenario states them.
+	failureResetMTBFSeconds  = 12 * 3600
+	failureCheckpointSeconds = 600
 	// A job's deadline is twice its duration, and failureSlackSeconds more, away.
 	failureSlackSeconds = 4 * 3600
 	// failureFillShare of a cell's power is taken when it has JobsPerCell jobs.
@@ -44,7 +48,7 @@ type FailureOptions struct {
 	DurationSeconds float64
 	FailureCount    int
 	Kinds           []string
-	// CheckpointIntervalSeconds is what each job requests; 0 lets the scheduler choose.
+	// CheckpointIntervalSeconds is what each job requests; 0 lets the scheduler choose, unless time is scaled.
 	CheckpointIntervalSeconds float64
 	// Times are divided by TimeScale and sizes by ByteScale. Rates follow, so each transfer keeps its share of a job's life.
 	TimeScale, ByteScale float64
@@ -83,6 +87,10 @@ func GenerateFailures(options FailureOptions) (Scenario, error) {
 	}
 	fleet := options.Fleet
 	fleet.BackplaneBitsPerSecond *= options.TimeScale / options.ByteScale
+	if options.TimeScale > 1 {
+		fleet.CellResetMTBFSeconds = roundToMillis(cmp.Or(fleet.CellResetMTBFSeconds, failureResetMTBFSeconds) / options.TimeScale)
+		options.CheckpointIntervalSeconds = cmp.Or(options.CheckpointIntervalSeconds, failureCheckpointSeconds)
+	}
 	if err := fleet.Validate(); err != nil {
 		return Scenario{}, fmt.Errorf("invalid scaled fleet: %w", err)
 	}

@@ -52,11 +52,11 @@ func GenerateCut(options CutOptions) (Scenario, error) {
 		}
 		merger.schedule(&Limit{Header: atTime(cutTime), Targets: listPlatformNames(fleet), PowerFactor: new(options.PowerFactor)})
 		merger.schedule(&Limit{Header: atTime(cutTime + 10), Targets: listPlatformNames(fleet), PowerFactor: new(1.0)})
-		random, tenants := newRandom(options.Seed, streamTasks), newZipf(3000, 1.1)
+		random, tenants := newRandom(options.Seed, streamTasks), NewZipf(3000, 1.1)
 		for index := range taskCount {
 			task := &Submit{
 				Header:     atTime(firstSubmitSeconds + float64(index)/options.RequestsPerSecond),
-				TaskKey:    TaskKey{formatTenantName(tenants.draw(random)), "task-" + strconv.Itoa(index)},
+				TaskKey:    TaskKey{formatTenantName(tenants.DrawIndex(random)), "task-" + strconv.Itoa(index)},
 				PowerWatts: powerWatts, HeatWatts: new(roundToMillis(0.8 * powerWatts)),
 				Priority: drawPriority(random), Cells: []string{fleet.FormatCellName(index % fleet.CountCells())},
 			}
@@ -200,7 +200,7 @@ func GenerateBacklog(options BacklogOptions) (Scenario, error) {
 		if options.KillLeader {
 			merger.scheduleLeaderKill(openTime - 0.5)
 		}
-		random, tenants := newRandom(options.Seed, streamTasks), newZipf(3000, 1.1)
+		random, tenants := newRandom(options.Seed, streamTasks), NewZipf(3000, 1.1)
 		totalCount := options.TaskCount + int((openTime+15-fillEnd)*options.RequestsPerSecond)
 		for index := range totalCount {
 			at := firstSubmitSeconds + float64(index)/options.FillRequestsPerSecond
@@ -209,7 +209,7 @@ func GenerateBacklog(options BacklogOptions) (Scenario, error) {
 			}
 			task := &Submit{
 				Header:     atTime(at),
-				TaskKey:    TaskKey{formatTenantName(tenants.draw(random)), "task-" + strconv.Itoa(index)},
+				TaskKey:    TaskKey{formatTenantName(tenants.DrawIndex(random)), "task-" + strconv.Itoa(index)},
 				PowerWatts: math.Round(drawPareto(random, 30, 600, 1.6)), Priority: drawPriority(random),
 				DurationSeconds: roundToMillis(drawUniform(random, 5, 12)),
 			}

@@ -50,7 +50,7 @@ func GenerateOverload(options OverloadOptions) (Scenario, error) {
 		return Scenario{}, err
 	}
 	workload := &overloadWorkload{
-		OverloadOptions: options, tenants: newZipf(options.TenantCount, 1), platformRanks: newZipf(options.Fleet.Platforms, 0.9),
+		OverloadOptions: options, tenants: NewZipf(options.TenantCount, 1), platformRanks: NewZipf(options.Fleet.Platforms, 0.9),
 		rankPlatforms: newRandom(options.Seed, streamPopularity).Perm(options.Fleet.Platforms),
 	}
 	return newScenario(options.Fleet, options.DurationSeconds, func(merger *eventMerger) {
@@ -81,7 +81,7 @@ func (o *OverloadOptions) generateLimits() []*Limit {
 
 type overloadWorkload struct {
 	OverloadOptions
-	tenants, platformRanks zipf
+	tenants, platformRanks Zipf
 	rankPlatforms          []int
 }
 
@@ -101,7 +101,7 @@ func (w *overloadWorkload) emitTasks(merger *eventMerger) {
 }
 
 func (w *overloadWorkload) newTask(random *rand.Rand, at, powerWatts float64) *Submit {
-	task := &Submit{Header: atTime(at), TaskKey: TaskKey{Tenant: formatTenantName(w.tenants.draw(random))}, PowerWatts: roundToMillis(powerWatts)}
+	task := &Submit{Header: atTime(at), TaskKey: TaskKey{Tenant: formatTenantName(w.tenants.DrawIndex(random))}, PowerWatts: roundToMillis(powerWatts)}
 	if random.Float64() < 0.6 {
 		task.MinPowerWatts = roundToMillis(0.6 * powerWatts)
 	}
@@ -123,7 +123,7 @@ func (w *overloadWorkload) drawTask(random *rand.Rand, index int) *Submit {
 	task := w.newTask(random, at, min(max(scale*math.Exp(5+0.7*random.NormFloat64()), 1), 850))
 	task.DurationSeconds = roundToMillis(drawPareto(random, 4, duration/4, 1.4))
 	if random.Float64() < w.PinnedFraction {
-		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.draw(random)])}
+		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.DrawIndex(random)])}
 	}
 	sharedDeadlines := [...]float64{0.85, 0.92, 0.98, 0.98}
 	deadline := duration * sharedDeadlines[random.IntN(len(sharedDeadlines))]

@@ -88,8 +88,8 @@ func GenerateWave(options WaveOptions) (Scenario, error) {
 	budget := integrateFleetBudget(model, outline.EndTime)
 	workload := &waveWorkload{
 		WaveOptions:   options,
-		tenants:       newZipf(options.TenantCount, 1.1),
-		platformRanks: newZipf(options.Fleet.Platforms, 0.8),
+		tenants:       NewZipf(options.TenantCount, 1.1),
+		platformRanks: NewZipf(options.Fleet.Platforms, 0.8),
 		rankPlatforms: newRandom(options.Seed, streamPopularity).Perm(options.Fleet.Platforms),
 	}
 	if err := workload.calibrate(options.OfferedLoad * budget); err != nil {
@@ -204,7 +204,7 @@ func (o *WaveOptions) generateDisturbances() []*Limit {
 
 type waveWorkload struct {
 	WaveOptions
-	tenants, platformRanks zipf
+	tenants, platformRanks Zipf
 	rankPlatforms          []int
 	// medianSeconds is the median duration that yields the offered load.
 	medianSeconds float64
@@ -254,7 +254,7 @@ func (w *waveWorkload) drawTasks(count int) iter.Seq[*Submit] {
 func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 	task := &Submit{
 		Header:     atTime(w.getArrivalTime(float64(index)+random.Float64(), float64(count))),
-		TaskKey:    TaskKey{Tenant: formatTenantName(w.tenants.draw(random))},
+		TaskKey:    TaskKey{Tenant: formatTenantName(w.tenants.DrawIndex(random))},
 		PowerWatts: math.Round(10*drawPareto(random, w.MinPowerWatts, w.Fleet.CellPowerWatts-w.Fleet.SafetyPowerWatts, 1.1)) / 10,
 		Priority:   drawPriority(random),
 	}
@@ -269,7 +269,7 @@ func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 		task.MinPowerWatts = roundToMillis(task.PowerWatts * drawUniform(random, 0.4, 0.8))
 	}
 	if random.Float64() < w.PinnedFraction {
-		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.draw(random)])}
+		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.DrawIndex(random)])}
 	}
 	stateful, sizeFactor := random.Float64() < w.StatefulFraction, drawUniform(random, 0.1, 1.9)
 	if stateful {

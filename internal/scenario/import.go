@@ -130,12 +130,12 @@ func (c *traceConverter) scaleJob(job TraceJob) (at, powerWatts, durationSeconds
 }
 
 func (c *traceConverter) emitTasks(merger *eventMerger) {
-	random, tenants := newRandom(c.Seed, streamTasks), newZipf(3000, 1.1)
+	random, tenants := newRandom(c.Seed, streamTasks), NewZipf(3000, 1.1)
 	for _, job := range c.jobs {
 		for copyIndex := range c.CopyCount {
 			task := c.convertJob(job, drawUniform(random, 1.5, 3))
 			if task.Tenant == "" {
-				task.Tenant = formatTenantName(tenants.draw(random))
+				task.Tenant = formatTenantName(tenants.DrawIndex(random))
 			}
 			if c.CopyCount > 1 {
 				task.RequestID += "." + strconv.Itoa(copyIndex)

@@ -275,3 +275,16 @@ func describeKind(kind reflect.Kind) string {
 		reflect.String: "a string", reflect.Slice: "an array of strings", reflect.Struct: "an object",
 	}[kind]
 }
+
+// ReadEvents opens the scenario at path, and yields its events as Reader.Events does.
+func ReadEvents(path string) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		reader, err := Open(path)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer reader.Close()
+		reader.Events()(yield)
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/server/admission"
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 )
 
@@ -125,7 +125,7 @@ func (a *callAdmission) admitCall(ctx context.Context, origin *caller) (admitted
 	return call, convertAdmissionError(err)
 }
 
-func (c admittedCall) end() {
+func (c admittedCall) releaseLimits() {
 	if c.submissionCost > 0 {
 		c.admission.submissions.Release(c.key.account, c.submissionCost)
 	}

@@ -109,9 +109,9 @@ func TestCallWaitsOnlyForCallsOfItsOwnAccountAndKind(t *testing.T) {
 		}
 		requireCode(t, codes.Canceled, getError(admit(roleTenant, "busy", method)))
 		require.Value(admit(roleTenant, "busy", umbrav1.OutputService_ReadLogs_FullMethodName))
-		require.Value(admit(roleTenant, "other", method)).end()
-		require.Value(admit(roleOperator, "", method)).end()
-		last.end()
+		require.Value(admit(roleTenant, "other", method)).releaseLimits()
+		require.Value(admit(roleOperator, "", method)).releaseLimits()
+		last.releaseLimits()
 		require.Value(admit(roleTenant, "busy", method))
 	}
 }

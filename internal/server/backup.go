@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
@@ -34,31 +33,22 @@ type backupService struct {
 	umbrav1.UnimplementedBackupServiceServer
 	*directoryCache
 	*ledgerClock
-	router      *router.Router
 	submissions *submission.Router
-	backupCount *atomic.Int64
 	// lifetime lets a restore outlast the call that began it.
 	lifetime context.Context
 	finishes singleflight.Group
 }
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {
-	s.backupCount.Add(1)
-	defer s.backupCount.Add(-1)
 	ctx := stream.Context()
-	err := s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(""), "backup/last", func([]byte) ([]byte, error) {
-		return s.readLedgerTime().MarshalText()
-	})
-	if err == nil {
-		_, err = s.readDirectory(ctx)
-	}
+	current, releaseLease, err := s.acquireLease(ctx, getCaller(ctx).newAuditRecord(""))
 	if err != nil {
 		return err
 	}
+	defer releaseLease()
 	output := bufio.NewWriterSize(messageWriter(func(data []byte) error {
 		return stream.Send(&umbrav1.CreateBackupResponse{Data: data})
 	}), backupMessageBytes)
-	current := s.loadView()
 	err = backup.Write(output, current.Directory, func(shardID uint32, destination io.Writer) error {
 		return s.copySnapshot(ctx, shardID, destination)
 	})
@@ -69,7 +59,7 @@ func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc
 		return err
 	}
 	if s.loadView().SlotTableVersion != current.SlotTableVersion {
-		return status.Error(codes.Aborted, "the slots were rebalanced during the backup; create it again")
+		return status.Error(codes.Aborted, "the backup could not renew its lease on shard 0, and slots have moved; create it again")
 	}
 	return output.Flush()
 }

@@ -31,31 +31,21 @@ type loadBalancer struct {
 }
 
 func (b *loadBalancer) balanceShards(ctx context.Context) {
-	if b.loadView().ShardCount == 1 || !b.isLeader() {
+	// A backup's own load is no reason to move anything.
+	if b.loadView().ShardCount == 1 || !b.isLeader() || b.checkNoBackup(ctx) != nil {
 		b.balancer = balance.Balancer{}
 		return
 	}
 	reports := balance.Reports{}
-	for _, answer := range callEveryServer(ctx, b.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
-		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
-	}) {
-		if answer.err != nil {
-			continue
+	for _, answer := range b.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
+		if answer.err == nil {
+			reports[answer.name] = answer.response.Loads
 		}
-		// A move of slots would abort the backup, whose own load must not count either.
-		if answer.response.IsCreatingBackup {
-			b.balancer = balance.Balancer{}
-			return
-		}
-		reports[answer.name] = answer.response.Loads
 	}
 	if !b.balancer.RecordRound(b.loadView(), reports) || !b.balancer.Rebalance(b.loadView().Edit()) {
 		return
 	}
-	current, err := b.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-		b.balancer.Rebalance(edited)
-		return nil
-	})
+	current, err := b.updateSlots(ctx, nil, func(edited directory.Directory) { b.balancer.Rebalance(edited) })
 	if err != nil {
 		b.logger.Info("load not rebalanced", "error", err)
 		return

@@ -28,18 +28,25 @@ const maxReplicas = 7
 // clusterService continues in platforms.go, routes.go, enrollment.go and rotation.go.
 type clusterService struct {
 	umbrav1.UnimplementedClusterServiceServer
-	*Server
+	*localReplicas
+	*ledgerClock
+	policies  policyClient
+	platforms *platformAssigner
 }
 
 func (s *clusterService) GetCluster(ctx context.Context, _ *umbrav1.GetClusterRequest) (*umbrav1.GetClusterResponse, error) {
 	return s.collectStatus(ctx), nil
 }
 
-// collectStatus merges the views of the servers that answer.
-func (s *Server) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse {
-	answers := callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
-		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
+func (s *directoryCache) listStatuses(ctx context.Context, request *serverpb.GetStatusRequest) []serverAnswer[*serverpb.GetStatusResponse] {
+	return callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+		return control.GetStatus(ctx, request)
 	})
+}
+
+// collectStatus merges the views of the servers that answer.
+func (s *directoryCache) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse {
+	answers := s.listStatuses(ctx, &serverpb.GetStatusRequest{})
 	current := s.loadView()
 	cluster := &umbrav1.GetClusterResponse{DirectoryRevision: current.Revision, AuthoritiesPem: current.JoinAuthoritiesPEM(), Rotation: findRotationStep(current.Directory)}
 	for shardID := range current.Shards {
@@ -151,7 +158,7 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 }
 
 // findLeader waits, for up to shardclient.QuorumTimeout, until a server reports that it leads the shard.
-func (s *Server) findLeader(ctx context.Context, shardID uint32) (string, error) {
+func (s *localReplicas) findLeader(ctx context.Context, shardID uint32) (string, error) {
 	if replica := s.router.Replica(shardID); replica != nil && replica.Group().Leader() != "" {
 		return replica.Group().Leader(), nil
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +13,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/server/balance"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
@@ -19,7 +22,11 @@ import (
 // controlService continues in policy.go.
 type controlService struct {
 	serverpb.UnimplementedControlServiceServer
-	*Server
+	*localReplicas
+	startedAt   time.Time
+	escrow      *quota.Escrow
+	renewals    *renewalLog
+	loadMonitor *balance.Monitor
 }
 
 func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatusRequest) (*serverpb.GetStatusResponse, error) {
@@ -29,7 +36,6 @@ func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatu
 		CertificateExpiresAt: timestamppb.New(s.credentials.Certificate().NotAfter),
 		StartedAt:            timestamppb.New(s.startedAt),
 	}}
-	response.IsCreatingBackup = s.backupCount.Load() > 0
 	for shardID, group := range s.listGroups() {
 		groupStatus := group.Status()
 		shardStatus := &umbrav1.ShardStatus{Shard: shardID, Term: groupStatus.Term, CommitIndex: groupStatus.CommitIndex}

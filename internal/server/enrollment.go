@@ -125,7 +125,10 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 
 type enrollService struct {
 	enrollpb.UnimplementedEnrollServiceServer
-	*Server
+	*directoryCache
+	*ledgerClock
+	renewals      *renewalLog
+	checkValidity func(*caller) error
 }
 
 func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest) (*enrollpb.Enrollment, error) {

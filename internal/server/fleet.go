@@ -92,19 +92,11 @@ func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1
 }
 
 func (s *fleetService) DrainCell(ctx context.Context, request *umbrav1.DrainCellRequest) (*umbrav1.DrainCellResponse, error) {
-	return &umbrav1.DrainCellResponse{}, s.setDraining(ctx, request.Cell, true)
+	return &umbrav1.DrainCellResponse{}, s.executeOnCell(ctx, request.Cell, newDrainCommand(ctx, request.Cell, true))
 }
 
 func (s *fleetService) RestoreCell(ctx context.Context, request *umbrav1.RestoreCellRequest) (*umbrav1.RestoreCellResponse, error) {
-	return &umbrav1.RestoreCellResponse{}, s.setDraining(ctx, request.Cell, false)
-}
-
-func (s *fleetService) setDraining(ctx context.Context, cell string, draining bool) error {
-	_, shard, err := s.findCell(ctx, cell)
-	if err == nil {
-		_, err = s.shards.Execute(ctx, shard, newDrainCommand(ctx, cell, draining))
-	}
-	return err
+	return &umbrav1.RestoreCellResponse{}, s.executeOnCell(ctx, request.Cell, newDrainCommand(ctx, request.Cell, false))
 }
 
 func newDrainCommand(ctx context.Context, cell string, draining bool) *ledgerpb.Command {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
@@ -48,7 +49,8 @@ func (s *Server) checkReadiness() error {
 // healthService is the standard gRPC health check. It reports readiness.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
-	*Server
+	services       reflection.ServiceInfoProvider
+	checkReadiness func() error
 }
 
 func (s *healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
@@ -77,7 +79,7 @@ func (s *healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream
 
 func (s *healthService) getServingStatus(service string) grpc_health_v1.HealthCheckResponse_ServingStatus {
 	if service != "" {
-		if _, isKnown := s.gateway.GetServiceInfo()[service]; !isKnown {
+		if _, isKnown := s.services.GetServiceInfo()[service]; !isKnown {
 			return grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
 		}
 	}

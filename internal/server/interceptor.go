@@ -20,7 +20,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	defer admitted.end()
+	defer admitted.releaseLimits()
 	// A shutdown does not wait for nodes' calls, some of which are long polls.
 	if origin.node == nil {
 		s.callsInFlight.Add(1)
@@ -44,7 +44,7 @@ func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, i
 	if err != nil {
 		return err
 	}
-	defer admitted.end()
+	defer admitted.releaseLimits()
 	return handler(implementation, &authorizedStream{stream, context.WithValue(stream.Context(), callerKey{}, origin), s, origin})
 }
 

@@ -14,17 +14,20 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 )
 
-// The methods that take a cell out of service, besides a drain.
-
-// executeOnCell runs command on the cell's shard. A replica of release 0.1.0 would drop what it writes.
+// executeOnCell runs command on the cell's shard.
 func (s *fleetService) executeOnCell(ctx context.Context, cell string, command *ledgerpb.Command) error {
-	if !s.isUpgraded() {
+	// A replica of release 0.1.0 would drop what any other command writes.
+	if command.GetDrain() == nil && !s.isUpgraded() {
 		return newUpgradeError("a cordon or a maintenance window")
 	}
-	_, shard, err := s.findCell(ctx, cell)
-	if err == nil {
-		_, err = s.shards.Execute(ctx, shard, command)
+	result, shard, err := s.findCell(ctx, cell)
+	if err != nil {
+		return err
 	}
+	if window := command.GetMaintenance().GetWindow(); window != nil && window.End <= result.Time {
+		return status.Errorf(codes.InvalidArgument, "window.end is %s, expected a time in the future", time.UnixMilli(window.End).UTC().Format(time.RFC3339))
+	}
+	_, err = s.shards.Execute(ctx, shard, command)
 	return err
 }
 
@@ -37,8 +40,8 @@ func (s *fleetService) ScheduleMaintenance(ctx context.Context, request *umbrav1
 	var checker convert.Checker
 	start, end := request.Window.GetStart(), request.Window.GetEnd()
 	window := &ledgerpb.MaintenanceWindow{Start: checker.ConvertTimestamp("window.start", start), End: checker.ConvertTimestamp("window.end", end)}
-	if window.Start <= 0 || window.End <= max(window.Start, time.Now().UnixMilli()) {
-		checker.Fail("window", "needs a start, and an end that is later and in the future")
+	if window.Start <= 0 || window.End <= window.Start {
+		checker.Fail("window", "needs a start, and an end that is later")
 	}
 	if checker.Err() != nil {
 		return nil, checker.Err()

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -33,8 +34,8 @@ type artifactName struct{ tenant, name string }
 type inputUsage struct {
 	// deadlines holds the latest deadline of the tasks that name each artifact.
 	deadlines map[artifactName]int64
-	// settledTime is a submission deadline up to which the scan has missed no submission.
-	settledTime int64
+	// decidedThroughTime is a submission deadline up to which the scan has missed no submission.
+	decidedThroughTime int64
 }
 
 // scanInputs reads the unfinished tasks of tenant, or of all if it is empty.
@@ -46,13 +47,13 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 	if _, err := s.readDirectory(ctx); err != nil {
 		return nil, err
 	}
-	usage := &inputUsage{deadlines: map[artifactName]int64{}, settledTime: planner.Never}
+	usage := &inputUsage{deadlines: map[artifactName]int64{}, decidedThroughTime: planner.Never}
 	var mutex sync.Mutex
 	return usage, shardclient.ForEachShard(s.loadView().ShardCount, func(shard uint32) error {
 		return s.shards.QueryEveryPage(ctx, shard, query, func(page *shardpb.QueryResult) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			usage.settledTime = min(usage.settledTime, page.Time-pinClockMargin)
+			usage.decidedThroughTime = min(usage.decidedThroughTime, page.Time-pinClockMargin)
 			for _, task := range page.Tasks {
 				for input := range listArtifactInputs(task.Spec) {
 					name := artifactName{task.Tenant, input.Artifact}
@@ -66,7 +67,7 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 // lowerPin applies usage to artifact, whose record was read before the scan began.
 func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
 	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]
-	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.settledTime {
+	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.decidedThroughTime {
 		return nil
 	}
 	unpin := &ledgerpb.UnpinArtifact{PinnedUntil: neededUntil, ObjectId: artifact.Id, SubmissionDeadline: artifact.SubmissionDeadline}
@@ -88,8 +89,8 @@ func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactK
 		return err
 	}
 	usage, err := s.scanInputs(ctx, key.Tenant)
-	if err == nil && usage.deadlines[artifactName{key.Tenant, key.Name}] == 0 && artifact.SubmissionDeadline > usage.settledTime {
-		wait.Sleep(ctx, time.Duration(min(artifact.SubmissionDeadline-usage.settledTime, planner.SubmissionLease+pinClockMargin)+pinClockMargin)*time.Millisecond)
+	if err == nil && usage.deadlines[artifactName{key.Tenant, key.Name}] == 0 && artifact.SubmissionDeadline > usage.decidedThroughTime {
+		wait.Sleep(ctx, time.Duration(min(artifact.SubmissionDeadline-usage.decidedThroughTime, replication.SubmissionLease+pinClockMargin)+pinClockMargin)*time.Millisecond)
 		usage, err = s.scanInputs(ctx, key.Tenant)
 	}
 	if err != nil {

@@ -2,7 +2,9 @@ package server
 
 import (
 	"fmt"
+	"maps"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -183,5 +185,23 @@ func TestRequeuedAndUpdatedTasksSurviveARestart(t *testing.T) {
 		if record.Spec.Deadline != changes.Deadline.AsTime().UnixMilli() {
 			t.Errorf("the home has %v, which expires before the new deadline", record)
 		}
+	}
+}
+
+func TestWaitMatchingReturnsTheFinishedTasksOfItsFilter(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	c.submitAll([]*umbrav1.SubmitTaskRequest{newMemberRequest("g", "a"), newMemberRequest("g", "b", "a"), newMemberRequest("other", "c")})
+	requireCode(t, codes.NotFound, getError(c.tenant.WaitMatching(ctx, &umbrav1.TaskFilter{Group: "unknown"}, nil)))
+
+	// The cancellation follows the first change, so the wait begins while both tasks are unfinished.
+	cancelDependency := sync.OnceFunc(func() { require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "a"})) })
+	states := map[string]umbrav1.TaskState{}
+	for _, task := range require.Value(c.tenant.WaitMatching(ctx, &umbrav1.TaskFilter{Group: "g"}, func(*umbrav1.Task) { cancelDependency() })) {
+		states[task.RequestId] = task.State
+	}
+	expected := map[string]umbrav1.TaskState{"a": umbrav1.TaskState_TASK_STATE_CANCELLED, "b": umbrav1.TaskState_TASK_STATE_REJECTED}
+	if !maps.Equal(states, expected) {
+		t.Errorf("states = %v, expected %v", states, expected)
 	}
 }

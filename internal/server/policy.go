@@ -10,6 +10,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
@@ -47,8 +48,8 @@ func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.Updat
 // addPolicyDefaults returns policy with the value in force for each zero field that has a fixed default.
 func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	resolved := &ledgerpb.Policy{
-		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: planner.DefaultObjectRetention,
-		CellTimeout: planner.DefaultCellTimeout, PlatformTimeout: planner.DefaultPlatformTimeout,
+		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: replication.DefaultObjectRetention,
+		CellTimeout: liveness.DefaultCellTimeout, PlatformTimeout: liveness.DefaultPlatformTimeout,
 		CellResetMtbf: replication.DefaultCellResetMTBF, CellLossMtbf: replication.DefaultCellLossMTBF, PlatformLossMtbf: replication.DefaultPlatformLossMTBF,
 		DefaultQuota: planner.AddQuotaDefaults(nil, policy), HistoryLimit: store.DefaultHistoryLimit,
 	}

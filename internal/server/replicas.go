@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
@@ -28,8 +30,17 @@ const (
 	leaderSettlingTime = 5 * time.Second
 )
 
+// localReplicas are the replicas that this server runs.
+type localReplicas struct {
+	*directoryCache
+	config     Config
+	host       *consensus.Host
+	router     *router.Router
+	isDraining atomic.Bool
+}
+
 // openReplicas concurrently opens each replica that the directory assigns to this server or that is on its disk.
-func (s *Server) openReplicas() error {
+func (s *localReplicas) openReplicas() error {
 	var openings errgroup.Group
 	for index, layout := range s.loadView().Shards {
 		shardID := uint32(index)
@@ -38,7 +49,7 @@ func (s *Server) openReplicas() error {
 		}
 		path := directory.JoinShardPath(s.config.DataDirectory, shardID)
 		if layout.FoundingNonce != "" {
-			// The staged log exists once, so a wiped founder cannot start a second history.
+			// The staged log exists once, so a wiped bootstrap replica cannot start a second history.
 			err := cmp.Or(os.Rename(joinStagingPath(path, layout.FoundingNonce), path), durable.SyncDirectory(s.config.DataDirectory))
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return errors.Join(err, openings.Wait())
@@ -59,14 +70,13 @@ func joinStagingPath(shardPath, nonce string) string { return shardPath + ".stag
 // replicas, and each leader changes its group one member at a time. The loop
 // keeps no progress of its own, so a crash or a failover only delays it.
 type reconciler struct {
-	*Server
+	*localReplicas
+	loops *sync.WaitGroup
 	// isBusy marks the shards that have a step in progress.
 	isBusy [directory.MaxShards]sync.Mutex
 	// preferredHealthySince is zero unless this server leads the shard in place of a healthy preferred leader.
 	preferredHealthySince [directory.MaxShards]time.Time
 }
-
-func newReconciler(s *Server) *reconciler { return &reconciler{Server: s} }
 
 func (r *reconciler) reconcileReplicas(ctx context.Context) {
 	if err := r.openReplicas(); err != nil {
@@ -189,7 +199,7 @@ func (r *reconciler) deleteIfRemoved(ctx context.Context, shardID uint32) error 
 }
 
 // handOverLeadership transfers each shard that this server leads, if another voter can take it.
-func (s *Server) handOverLeadership() {
+func (s *localReplicas) handOverLeadership() {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownStepTimeout)
 	defer cancel()
 	var transfers sync.WaitGroup
@@ -204,7 +214,7 @@ func (s *Server) handOverLeadership() {
 }
 
 // listGroups returns the Raft group of each local replica.
-func (s *Server) listGroups() map[uint32]*consensus.Group {
+func (s *localReplicas) listGroups() map[uint32]*consensus.Group {
 	groups := map[uint32]*consensus.Group{}
 	for _, shardID := range s.router.ListShards() {
 		if replica := s.router.Replica(shardID); replica != nil {
@@ -215,11 +225,11 @@ func (s *Server) listGroups() map[uint32]*consensus.Group {
 }
 
 // listLedGroups returns the groups of which this server is the ready leader.
-func (s *Server) listLedGroups() map[uint32]*consensus.Group {
+func (s *localReplicas) listLedGroups() map[uint32]*consensus.Group {
 	groups := s.listGroups()
 	maps.DeleteFunc(groups, func(_ uint32, group *consensus.Group) bool { return !group.Status().Ready })
 	return groups
 }
 
 // leadsFirstShard reports whether this server leads shard 0, and so runs the cluster's background work.
-func (s *Server) leadsFirstShard() bool { return s.listLedGroups()[0] != nil }
+func (s *localReplicas) leadsFirstShard() bool { return s.listLedGroups()[0] != nil }

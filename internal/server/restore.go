@@ -27,9 +27,9 @@ type RestoreOptions struct {
 }
 
 // RestoreBackup fills the empty data directory of a stopped server with the
-// shards of which it is the founder. It is the only voter of each until the
+// shards of which it is the bootstrap server. It is the only voter of each until the
 // other replicas, which start empty, have caught up. It returns the restored shards,
-// and the founders of the others, which have no leader until those are restored too.
+// and the bootstrap servers of the others, which have no leader until those are restored too.
 func RestoreBackup(ctx context.Context, config Config, file *backup.File, options RestoreOptions) (restoredShards []uint32, otherServers []string, err error) {
 	if err := durable.RequireEmpty(config.DataDirectory); err != nil {
 		return nil, nil, err
@@ -44,21 +44,21 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	}
 	// Each request ID is on the shard that was its home at the time of the backup.
 	restored.RestoreSlots(file.Directory())
-	founders, err := selectFounders(file.Directory(), restored, options.Servers)
+	bootstrapServers, err := selectBootstrapServers(file.Directory(), restored, options.Servers)
 	if err != nil {
 		return nil, nil, err
 	}
 	if err := writeServerCredentials(config.CredentialsDirectory, restored, name, hosts); err != nil {
 		return nil, nil, err
 	}
-	for index, founder := range founders {
-		if shardID := uint32(index); founder == name {
+	for index, bootstrapServer := range bootstrapServers {
+		if shardID := uint32(index); bootstrapServer == name {
 			if err := restoreShard(ctx, config, file, shardID, name); err != nil {
 				return nil, nil, fmt.Errorf("shard %d: %w; empty %s before the next attempt", shardID, err, config.DataDirectory)
 			}
 			restoredShards = append(restoredShards, shardID)
-		} else if !slices.Contains(otherServers, founder) {
-			otherServers = append(otherServers, founder)
+		} else if !slices.Contains(otherServers, bootstrapServer) {
+			otherServers = append(otherServers, bootstrapServer)
 		}
 	}
 	return restoredShards, otherServers, nil
@@ -87,22 +87,22 @@ func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lo
 	return known, credentials.Identity().Name, pki.ListHosts(credentials.Certificate()), nil
 }
 
-// selectFounders returns the server that installs each shard of restored. Two
-// founders would start two histories, and the surviving copies of the directory
+// selectBootstrapServers returns the server that installs each shard of restored. Two
+// bootstrap servers would start two histories, and the surviving copies of the directory
 // may differ. So the choice depends only on the backup and on servers.
-func selectFounders(backedUp, restored directory.Directory, servers []*directorypb.Server) ([]string, error) {
+func selectBootstrapServers(backedUp, restored directory.Directory, servers []*directorypb.Server) ([]string, error) {
 	agreed, err := backedUp.EditForRestore(servers)
 	if err != nil {
 		return nil, err
 	}
-	founders := make([]string, len(restored.Shards))
-	for index := range founders {
-		founders[index] = agreed.Shards[index%len(agreed.Shards)].Replicas[0]
-		if restored.FindServer(founders[index]) == nil {
-			return nil, fmt.Errorf("server %s has been removed since the backup; name the cluster's servers, the same on each", founders[index])
+	bootstrapServers := make([]string, len(restored.Shards))
+	for index := range bootstrapServers {
+		bootstrapServers[index] = agreed.Shards[index%len(agreed.Shards)].Replicas[0]
+		if restored.FindServer(bootstrapServers[index]) == nil {
+			return nil, fmt.Errorf("server %s has been removed since the backup; name the cluster's servers, the same on each", bootstrapServers[index])
 		}
 	}
-	return founders, nil
+	return bootstrapServers, nil
 }
 
 func restoreShard(ctx context.Context, config Config, file *backup.File, shardID uint32, serverName string) error {

@@ -59,10 +59,8 @@ func (l *renewalLog) list() []*serverpb.Renewal {
 }
 
 // collectRenewals joins the logs of the servers that answer.
-func (s *Server) collectRenewals(ctx context.Context) (renewals []*serverpb.Renewal) {
-	for _, answer := range callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
-		return control.GetStatus(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true})
-	}) {
+func (s *directoryCache) collectRenewals(ctx context.Context) (renewals []*serverpb.Renewal) {
+	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true}) {
 		renewals = append(renewals, answer.response.GetRenewals()...)
 	}
 	return renewals
@@ -124,7 +122,7 @@ func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) er
 
 // checkNodesAreCurrent fails unless every server, every cell that has had an
 // agent, and every other node seen so far has followed the last change of authorities.
-func (s *Server) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
+func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
 	isCurrent := map[string]bool{}
 	for _, server := range current.Servers {
 		isCurrent[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = false

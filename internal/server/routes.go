@@ -44,10 +44,9 @@ func (s *taskService) setRoutingHint(ctx context.Context, decided *submission.En
 
 func (s *clusterService) RebalanceSlots(ctx context.Context, _ *umbrav1.RebalanceSlotsRequest) (*umbrav1.RebalanceSlotsResponse, error) {
 	response := &umbrav1.RebalanceSlotsResponse{}
-	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, ""), func(edited directory.Directory) error {
+	_, err := s.updateSlots(ctx, newOperatorAudit(ctx, ""), func(edited directory.Directory) {
 		edited.RebalanceSlots()
 		response.MovingSlotCount, response.DirectoryRevision = edited.CountMovingSlots(), edited.Revision
-		return nil
 	})
 	return response, err
 }

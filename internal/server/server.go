@@ -27,6 +27,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
@@ -34,7 +35,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/server/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/server/balance"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
@@ -90,14 +90,11 @@ func (c *Config) setDefaults() {
 
 // Server is a running server.
 type Server struct {
-	*directoryCache
+	*localReplicas
 	*ledgerClock
-	config      Config
 	dataLock    io.Closer
 	verifier    *auth.Verifier
 	listener    net.Listener
-	host        *consensus.Host
-	router      *router.Router
 	gateway     *gateway.Gateway
 	metrics     *metrics
 	submissions *submission.Router
@@ -107,12 +104,12 @@ type Server struct {
 	data        *dataRelay
 	renewals    renewalLog
 	loadMonitor balance.Monitor
-	backupCount atomic.Int64 // CreateBackup calls in progress
 	isProbing   [directory.MaxShards]atomic.Bool
+	// isLoading is set while Start opens the replicas. The server then serves only their logs.
+	isLoading atomic.Bool
 
 	admission     *callAdmission
 	callsInFlight atomic.Int64
-	isDraining    atomic.Bool
 	// lifetime ends the background loops, for which Close waits.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -130,21 +127,29 @@ func Start(config Config) (*Server, error) {
 		UnaryInterceptor:   s.interceptUnary,
 		StreamInterceptor:  s.interceptStream,
 		StalledResponseAge: s.config.StalledResponseAge,
+		FramedMethod:       agentpb.AgentService_OpenSession_FullMethodName,
+		IsRawOnly:          s.isLoading.Load,
 		ServeRaw:           s.acceptRaftConnection,
 		Logger:             s.logger,
 	})
 	s.registerServices()
 	s.registerPages()
-	err = s.openReplicas()
+	s.metrics.registry.MustRegister(stateCollector{
+		localReplicas: s.localReplicas, submissions: s.submissions, submissionPool: s.admission.submissions,
+		loadMonitor: &s.loadMonitor, callsInFlight: &s.callsInFlight, checkReadiness: s.checkReadiness,
+	})
+	s.isLoading.Store(true)
+	s.listener, err = s.config.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
 	if err == nil {
-		s.listener, err = s.config.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
+		s.loops.Go(func() { s.gateway.Serve(s.listener) })
+		err = s.openReplicas()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.loops.Go(func() { s.gateway.Serve(s.listener) })
+	s.isLoading.Store(false)
 	s.loops.Go(func() { s.platforms.assignPlatforms(s.lifetime) })
-	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
+	s.startLoop(reconcileInterval, (&reconciler{localReplicas: s.localReplicas, loops: &s.loops}).reconcileReplicas)
 	s.startLoop(admission.ThrottleInterval, s.admission.updateCapacity)
 	s.startLoop(balance.SampleInterval, s.sampleLoad)
 	s.startLoop(balance.RoundInterval, (&loadBalancer{directoryCache: s.directoryCache, isLeader: s.leadsFirstShard}).balanceShards)
@@ -182,17 +187,18 @@ func open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, dataLock: dataLock, admission: newCallAdmission(), ledgerClock: &ledgerClock{startedAt: time.Now()}, directoryCache: &directoryCache{
+	cache := &directoryCache{
 		name: identity.Name, credentials: credentials, credentialsDirectory: config.CredentialsDirectory, dial: config.Dial,
 		logger: cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
-	}}
+	}
+	s := &Server{localReplicas: &localReplicas{directoryCache: cache, config: config}, ledgerClock: &ledgerClock{startedAt: time.Now()}, dataLock: dataLock, admission: newCallAdmission()}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.recordLedgerTime(config.Now().UnixMilli())
 	s.currentView.Store(directory.NewView(stored))
 	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
-	s.metrics = newMetrics(s)
+	s.metrics = newMetrics(config.Metrics)
 	s.host = consensus.NewHost(consensus.HostConfig{
-		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, Logger: s.logger,
+		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, IsLoading: s.isLoading.Load, Logger: s.logger,
 	})
 	s.router = router.New(router.Config{
 		Name:              s.name,
@@ -238,14 +244,16 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies})
 	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{policyClient: s.policies})
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
-	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{Server: s})
+	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{localReplicas: s.localReplicas, ledgerClock: s.ledgerClock, policies: s.policies, platforms: s.platforms})
 	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{
-		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, router: s.router, submissions: s.submissions, lifetime: s.lifetime, backupCount: &s.backupCount,
+		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, submissions: s.submissions, lifetime: s.lifetime,
 	})
 	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{name: s.name, router: s.router})
-	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{Server: s})
-	serverpb.RegisterControlServiceServer(s.gateway, &controlService{Server: s})
-	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{Server: s})
+	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, renewals: &s.renewals, checkValidity: s.checkValidity})
+	serverpb.RegisterControlServiceServer(s.gateway, &controlService{
+		localReplicas: s.localReplicas, startedAt: s.startedAt, escrow: s.escrow, renewals: &s.renewals, loadMonitor: &s.loadMonitor,
+	})
+	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{services: s.gateway, checkReadiness: s.checkReadiness})
 	s.router.RegisterPeerService(s.gateway)
 	s.router.RegisterAgentService(s.gateway)
 	reflection.Register(publicServices{s.gateway})

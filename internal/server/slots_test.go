@@ -209,7 +209,7 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 	// Each shard must be offered as an overflow, although neither has agents.
 	for shard := range 2 {
 		require.WaitUntil(t, "the probes have stopped", func() bool { return server.isProbing[shard].CompareAndSwap(false, true) })
-		server.submissions.RecordProbe(uint32(shard), &shardpb.QueryResult{HasSchedulableCell: true})
+		server.submissions.RecordProbe(uint32(shard), &shardpb.QueryResult{PressurePermille: -1000, MaxCellPower: 1_800_000})
 	}
 	var requests []*umbrav1.SubmitTaskRequest
 	for round, platforms := range [][]string{nil, {"p4", "p5", "p6", "p7", "p8", "p9"}} {

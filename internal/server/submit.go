@@ -227,11 +227,14 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	if err != nil {
 		return nil, err
 	}
-	if !s.isUpgraded() && (ledger.GetRequiredProtocol(spec) > 0 || spec.Pipeline != nil || spec.Array != nil) {
-		return nil, newUpgradeError("an image, a secret, a group or an array")
-	}
-	if !s.isUpgraded() && ledger.HasProcessLayout(spec) {
+	switch {
+	case s.isUpgraded():
+	case ledger.GetRequiredProtocol(spec) > 0 || spec.Pipeline != nil || spec.Array != nil:
+		return nil, newUpgradeError("an image, a secret, a stop signal, a group or an array")
+	case ledger.HasProcessLayout(spec):
 		return nil, newUpgradeError("process mode")
+	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
+		return nil, newUpgradeError("explicit mode without " + ledger.CheckpointModeVariable + " in env")
 	}
 	spec.IsModeDefault = spec.IsModeDefault && s.isUpgraded()
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/server/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
@@ -44,7 +44,7 @@ func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskReq
 	}
 	var shard uint32
 	if eligible := submission.ListEligibleShards(s.loadView(), spec); len(eligible) > 0 {
-		shard, _ = s.submissions.SelectShard(eligible)
+		shard, _ = s.submissions.SelectShard(eligible, spec.MinPower)
 	}
 	result, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
 	if err != nil {
@@ -164,7 +164,7 @@ func (s *taskService) ListDecisions(ctx context.Context, request *umbrav1.ListDe
 }
 
 func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksRequest) (*umbrav1.ListTasksResponse, error) {
-	filter, err := resolveFilter(ctx, request.Filter)
+	filter, err := s.resolveFilter(ctx, request.Filter)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +183,10 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 }
 
 // resolveFilter restricts filter to the tasks that the caller may see.
-func resolveFilter(ctx context.Context, filter *umbrav1.TaskFilter) (*storepb.TaskFilter, error) {
+func (s *taskService) resolveFilter(ctx context.Context, filter *umbrav1.TaskFilter) (*storepb.TaskFilter, error) {
+	if filter.GetGroup()+filter.GetRequestIdSubstring() != "" && !s.isUpgraded() {
+		return nil, newUpgradeError("a filter by group or request_id_substring")
+	}
 	tenant, err := getCaller(ctx).restrictTenant("filter.tenant", filter.GetTenant())
 	if err != nil {
 		return nil, err

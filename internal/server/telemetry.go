@@ -40,17 +40,17 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 		}
 	}
 	// A new platform needs shard 0, for which the known ones must not wait.
-	newcomers, knownErr := s.publishToKnownPlatforms(ctx, s.loadView(), publications)
-	if len(newcomers) == 0 {
+	unassigned, knownErr := s.publishToKnownPlatforms(ctx, s.loadView(), publications)
+	if len(unassigned) == 0 {
 		return &umbrav1.PublishTelemetryResponse{}, knownErr
 	}
-	platforms := make([]string, len(newcomers))
-	for index, publication := range newcomers {
+	platforms := make([]string, len(unassigned))
+	for index, publication := range unassigned {
 		platforms[index] = publication.Platform
 	}
 	current, err := s.locatePlatforms(ctx, slices.Compact(platforms))
 	if err == nil {
-		_, err = s.publishToKnownPlatforms(ctx, current, newcomers)
+		_, err = s.publishToKnownPlatforms(ctx, current, unassigned)
 	}
 	return &umbrav1.PublishTelemetryResponse{}, cmp.Or(knownErr, err)
 }

@@ -3,9 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -16,7 +18,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
-	"google.golang.org/protobuf/proto"
 )
 
 const joulesPerWattHour = 3600
@@ -129,4 +130,34 @@ func addUsage(total *umbrav1.Usage, part *storepb.Usage) {
 	total.CpuSeconds += float64(part.GetCpuTime()) / 1000
 	total.PeakMemoryBytes = max(total.PeakMemoryBytes, part.GetPeakMemoryBytes())
 	total.StorageBytes += part.GetStorageBytes()
+}
+
+func (s *tenantService) UpdateQuota(ctx context.Context, request *umbrav1.UpdateQuotaRequest) (*umbrav1.UpdateQuotaResponse, error) {
+	var checker convert.Checker
+	target := "default"
+	if !request.GetDefaultQuota() {
+		checker.CheckIdentifier("tenant", request.GetTenant())
+		target = strconv.Quote(request.GetTenant())
+	}
+	named, err := convert.MergeQuota(nil, request)
+	if err := cmp.Or(checker.Err(), err); err != nil {
+		return nil, err
+	}
+	audit := newOperatorAudit(ctx, target)
+	audit.Target += fmt.Sprintf(" %v %s", request.UpdateMask.Paths, protojson.MarshalOptions{}.Format(convert.ToAPIQuota(named)))
+	return callPolicyLeader(ctx, s.policyClient, func(ctx context.Context, control serverpb.ControlServiceClient) (*umbrav1.UpdateQuotaResponse, error) {
+		return control.UpdateQuota(ctx, &serverpb.UpdateQuotaRequest{Audit: audit, Update: request})
+	})
+}
+
+func (s *controlService) UpdateQuota(ctx context.Context, request *serverpb.UpdateQuotaRequest) (*umbrav1.UpdateQuotaResponse, error) {
+	mergeUpdate := func(stored *ledgerpb.Quota) (*ledgerpb.Quota, error) {
+		return convert.MergeQuota(stored, request.Update)
+	}
+	return &umbrav1.UpdateQuotaResponse{}, s.escrow.RunChange(func() error {
+		if request.Update.GetDefaultQuota() {
+			return s.escrow.ChangeDefaultQuota(ctx, request.Audit, mergeUpdate)
+		}
+		return s.escrow.ChangeQuota(ctx, request.Audit, request.Update.GetTenant(), mergeUpdate)
+	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // upgradeCluster raises the directory's version once every server knows the new one. The leader of shard 0 does that.
-func (s *Server) upgradeCluster(ctx context.Context) {
+func (s *localReplicas) upgradeCluster(ctx context.Context) {
 	if s.isUpgraded() || !s.leadsFirstShard() {
 		return
 	}
@@ -29,10 +29,8 @@ func (s *Server) upgradeCluster(ctx context.Context) {
 
 // isEveryServerReadyToUpgrade also requires that no copy of the directory has reached
 // nextRevision. After a restore one may have, and it would replace the new sealing key.
-func (s *Server) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision uint64) bool {
-	for _, answer := range callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
-		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
-	}) {
+func (s *directoryCache) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision uint64) bool {
+	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
 		if answer.response.GetMaxFormatVersion() < directory.FormatVersion || answer.response.Server.GetDirectoryRevision() >= nextRevision {
 			return false
 		}

@@ -43,7 +43,7 @@ type watcher struct {
 func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
 	ctx := stream.Context()
 	w := &watcher{taskService: s, request: request, stream: stream, sequences: make([]uint64, s.loadView().ShardCount)}
-	w.filter, err = resolveFilter(ctx, request.Filter)
+	w.filter, err = s.resolveFilter(ctx, request.Filter)
 	if err != nil {
 		return err
 	}

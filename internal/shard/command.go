@@ -68,7 +68,7 @@ func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
 
 // hasCapacity reports whether the log, the store and the publisher can take more work of the class.
 func (c *Core) hasCapacity(class commandClass) bool {
-	if class == classTenant && c.pipeline.window.isFull() && c.queues[class].sparse.count() == 0 {
+	if class == classTenant && c.pipeline.window.isFull(c.queues[class].isFlooded()) && c.queues[class].sparse.count() == 0 {
 		return false
 	}
 	limits := limitsByClass[class]

@@ -117,9 +117,6 @@ func NewCore(records Store, logger *slog.Logger) (*Core, error) {
 	return c, c.loadState()
 }
 
-// AppliedPosition returns the last entry applied. The log must deliver the ones after it.
-func (c *Core) AppliedPosition() consensus.Position { return c.applied }
-
 // SetLog connects the core to its log.
 func (c *Core) SetLog(log Log) { c.log = log }
 
@@ -172,6 +169,9 @@ func (c *Core) Step() error {
 		c.finished.trim(c.store.WrittenSequence())
 		c.planner.SetFullTenants(c.store.ListFullTenants())
 		c.reads.expire(now)
+		if !c.isLeader() {
+			c.planner.ContinueLoad()
+		}
 	}
 	if len(c.publishingWorker.unflushed) > 0 {
 		c.flushPublisher()
@@ -229,6 +229,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		if event.Ready {
 			c.leadership.Term = event.Term
 			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded}
+			c.state.SetFollower(false)
 			c.startPlanner()
 		}
 	case consensus.EventRead:
@@ -253,6 +254,7 @@ func (c *Core) stepDown() {
 	}
 	c.leadership = Leadership{}
 	c.addPublisherJob(0, (*publisher).closeSessions)
+	c.state.SetFollower(true)
 	c.revertUncommitted()
 	for class := range c.queues {
 		for c.queues[class].length > 0 {
@@ -263,6 +265,7 @@ func (c *Core) stepDown() {
 
 // resetPlanner replaces the planner with one that has observed the present state.
 func (c *Core) resetPlanner() {
+	c.state.SetFollower(!c.isLeader())
 	c.planner = planner.New(c.state)
 	c.planner.SetUpgradeCheck(func() bool { return c.isUpgraded() })
 }

@@ -26,13 +26,14 @@ func (c *Core) loadState() error {
 	c.resetPlanner()
 	// Jobs that are still running have the earlier publisher.
 	c.publisher = newPublisher()
+	c.planner.BeginLoad()
 	var unobserved loadedTasks
 	position, err := c.store.Load(func(records ledger.StoredRecords) {
 		if records.EncodedTasks != nil {
-			c.publisher.publishChange(c.state.LoadStored(records, runConcurrently))
-			unobserved.add(records)
+			c.loadEncodedTasks(records, &unobserved)
 			return
 		}
+		c.state.EndStoredTasks(runConcurrently)
 		unobserved.drainInOrderOfTime(c.observeTasks)
 		change := c.state.Load(records.Transaction)
 		c.planner.ObserveLoaded(change)
@@ -41,13 +42,30 @@ func (c *Core) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load live records: %w", err)
 	}
-	unobserved.drainInOrderOfTime(c.observeTasks)
+	c.planner.EndLoad()
 	c.applied, c.committedSequence = position, c.state.Sequence()
 	c.finished = newFinishedTasks(c.committedSequence)
 	return nil
 }
 
-// observeTasks passes new tasks to the planner.
+// loadEncodedTasks passes the dormant tasks of records to the planner while the ledger loads them all, and adds the others to unobserved.
+func (c *Core) loadEncodedTasks(records ledger.StoredRecords, unobserved *loadedTasks) {
+	c.state.LoadStored(records, func(ledgerParts ...func()) {
+		runConcurrently(slices.Insert(ledgerParts, 0, func() {
+			dormant := make([]*ledgerpb.Task, 0, len(records.Tasks))
+			for index, task := range records.Tasks {
+				if c.planner.IsDormant(task) {
+					dormant = append(dormant, task)
+				} else {
+					unobserved.add(records, index)
+				}
+			}
+			runConcurrently(c.planner.ListDormantObservers(dormant)...)
+		})...)
+	})
+}
+
+// observeTasks passes new tasks to the planner and the publisher.
 func (c *Core) observeTasks(tasks []ledger.Replacement[ledgerpb.Task]) {
 	for chunk := range slices.Chunk(tasks, ledger.PrefetchCount) {
 		for _, task := range chunk {
@@ -61,7 +79,9 @@ func (c *Core) observeTasks(tasks []ledger.Replacement[ledgerpb.Task]) {
 		}
 		c.planner.PrefetchIndexes(&c.prefetchKeys)
 		c.prefetchKeys.Reset()
-		c.planner.ObserveLoaded(&ledger.Change{Transaction: &ledgerpb.Transaction{}, Tasks: chunk})
+		change := &ledger.Change{Transaction: &ledgerpb.Transaction{}, Tasks: chunk}
+		c.planner.ObserveLoaded(change)
+		c.publisher.publishChange(change)
 	}
 }
 
@@ -74,20 +94,19 @@ type loadedTasks struct {
 	sortKeys      []uint64
 }
 
-func (l *loadedTasks) add(records ledger.StoredRecords) {
-	if l.withLargeSpec == nil {
-		l.withLargeSpec = map[uint64]*ledgerpb.Task{}
+func (l *loadedTasks) add(records ledger.StoredRecords, offset int) {
+	task := records.Tasks[offset]
+	index, time := uint64(len(l.encoded)), task.Spec.Deadline
+	if len(task.Reservation) > 0 {
+		time = task.Reservation[0].Start
 	}
-	for offset, task := range records.Tasks {
-		index, time := uint64(len(l.encoded)), task.Spec.Deadline
-		if len(task.Reservation) > 0 {
-			time = task.Reservation[0].Start
+	l.encoded = append(l.encoded, records.EncodedTasks[offset])
+	l.sortKeys = append(l.sortKeys, uint64(time)>>timeShift<<indexBits|index)
+	if records.HasLargeSpec(offset) {
+		if l.withLargeSpec == nil {
+			l.withLargeSpec = map[uint64]*ledgerpb.Task{}
 		}
-		l.encoded = append(l.encoded, records.EncodedTasks[offset])
-		l.sortKeys = append(l.sortKeys, uint64(time)>>timeShift<<indexBits|index)
-		if records.HasLargeSpec(offset) {
-			l.withLargeSpec[index] = task
-		}
+		l.withLargeSpec[index] = task
 	}
 }
 
@@ -122,6 +141,9 @@ func (l *loadedTasks) decodeTask(index uint64) *ledgerpb.Task {
 }
 
 func runConcurrently(parts ...func()) {
+	if len(parts) == 0 {
+		return
+	}
 	var group sync.WaitGroup
 	for _, part := range parts[1:] {
 		group.Go(part)

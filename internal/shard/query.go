@@ -49,7 +49,9 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	state := c.state
 	switch kind := query.Kind.(type) {
 	case nil:
-		result.HasSchedulableCell = hasSchedulableCell(state)
+		pressure := c.planner.MeasurePressure(result.Time)
+		result.PressurePermille, result.MaxCellPower = pressure.Permille, pressure.MaxCellPower
+		result.HasSchedulableCell = pressure.MaxCellPower > 0
 	case *shardpb.Query_Task:
 		task := state.FindTask(kind.Task.GetTenant(), kind.Task.GetRequestId())
 		if task == nil {
@@ -80,8 +82,8 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		}
 	case *shardpb.Query_Policy:
 		result.Policy = state.Policy()
-	case *shardpb.Query_ShortTenants:
-		result.ShortTenants = c.planner.ListQuotaLimitedTenants()
+	case *shardpb.Query_QuotaLimitedTenants:
+		result.QuotaLimitedTenants = c.planner.ListQuotaLimitedTenants()
 	case *shardpb.Query_Account:
 		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
 		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)
@@ -90,15 +92,6 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		return false
 	}
 	return true
-}
-
-func hasSchedulableCell(state *ledger.State) bool {
-	for cell := range state.Cells("") {
-		if ledger.IsSchedulable(cell.Record) {
-			return true
-		}
-	}
-	return false
 }
 
 func queryStore(records *store.Store, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) (err error) {

@@ -145,15 +145,30 @@ func (q *commandQueue) pushForTenant(command *queuedCommand) bool {
 	return true
 }
 
-// computeWaitTime returns how long the next command of the backlog has waited, or 0 if there is none.
-func (q *commandQueue) computeWaitTime(now int64) int64 {
+// getNextInBacklog returns the next command that is not sparse, or nil.
+func (q *commandQueue) getNextInBacklog() *queuedCommand {
 	switch {
 	case q.length == q.sparse.count():
-		return 0
+		return nil
 	case q.arrivals.count() > 0:
-		return now - q.arrivals.list()[0].call.arrivalTime
+		return q.arrivals.list()[0]
 	}
-	return now - q.rotation.list()[0].call.arrivalTime
+	return q.rotation.list()[0]
+}
+
+// computeWaitTime returns how long the next command of the backlog has waited, or 0 if there is none.
+func (q *commandQueue) computeWaitTime(now int64) int64 {
+	if next := q.getNextInBacklog(); next != nil {
+		return now - next.call.arrivalTime
+	}
+	return 0
+}
+
+// isFlooded reports whether the tenant of the backlog's next command has more than 1/floodDivisor of the queue.
+func (q *commandQueue) isFlooded() bool {
+	const floodDivisor = 5
+	next := q.getNextInBacklog()
+	return next != nil && next.queueKey != severalTenantsHash && floodDivisor*int(q.bucketLengths[next.call.bucket]) > q.length
 }
 
 // popChunk fills chunk, up to its capacity, with the next commands.

@@ -61,9 +61,26 @@ func TestReportYieldsToABacklogForABoundedTime(t *testing.T) {
 	}
 }
 
+func TestManyTenantsGetAWiderWindowThanAFlood(t *testing.T) {
+	f, _ := newLeader(t, 64)
+	for index := range 2 * sharedWindowFactor * minWindowCommands / 32 {
+		commands := make([]*ledgerpb.Command, 32)
+		for offset := range commands {
+			commands[offset] = makeSubmit(fmt.Sprint("tenant-", index), strconv.Itoa(offset))
+		}
+		f.enqueue(nil, commands...)
+	}
+	for f.NextWakeTime() == 0 {
+		f.step()
+	}
+	if actual, expected := f.countUncommitted(), sharedWindowFactor*minWindowCommands; actual != expected {
+		t.Errorf("%d transactions are uncommitted, expected %d", actual, expected)
+	}
+}
+
 func TestWindowFollowsTheLatencyOfTheLog(t *testing.T) {
 	f, _ := newLeader(t, 64)
-	for _, latency := range []int64{1, 10, 1} {
+	for _, latency := range []int64{1, 6, 1} {
 		// Two periods replace every earlier sample.
 		for range 3 {
 			f.log.now += latencyPeriod.Milliseconds()
@@ -78,7 +95,7 @@ func TestWindowFollowsTheLatencyOfTheLog(t *testing.T) {
 		for f.submit(backlog...); f.NextWakeTime() == 0; {
 			f.step()
 		}
-		if actual, expected := f.countUncommitted(), max(minWindowCommands, commandsPerMillisecond*int(latency)); actual != expected {
+		if actual, expected := f.countUncommitted(), max(minWindowCommands, commandsPerMillisecond*int(latency-1)); actual != expected {
 			t.Errorf("latency %d ms: %d transactions are uncommitted, expected %d", latency, actual, expected)
 		}
 		quietID := fmt.Sprint(f.log.now)

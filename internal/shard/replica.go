@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
@@ -73,7 +74,7 @@ type Replica struct {
 	stats atomic.Pointer[Stats]
 
 	watchIndex watchIndex
-	feedScans  workers.Slots[string]
+	feedScans  *admission.Pool[string]
 }
 
 // LeaderView is a Leadership, with a channel that is closed when it is outdated.
@@ -90,6 +91,7 @@ func Open(config Config) (*Replica, error) {
 		config.IsUpgraded = func() bool { return true }
 	}
 	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: wait.NewSignal(), stopped: make(chan struct{})}
+	r.feedScans = admission.NewPool[string](admission.Limits{MinShare: maxTenantFeedScans, MaxShare: maxTenantFeedScans})
 	err := r.openParts()
 	if errors.Is(err, store.ErrCorrupt) {
 		err = r.openParts()
@@ -192,9 +194,15 @@ func (r *Replica) Close() error {
 func (r *Replica) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	r.core.runInBackground = workers.Go
+	var running sync.WaitGroup
+	defer running.Wait()
+	r.core.runInBackground = func(run func()) {
+		running.Add(1)
+		workers.Go(func() {
+			defer running.Done()
+			run()
+		})
+	}
 	var statsTime time.Time
 	var heartbeats []*Session
 	for ctx.Err() == nil {

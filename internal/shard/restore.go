@@ -9,7 +9,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
@@ -35,7 +35,7 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 }
 
 // Rebase prepares a store that may lack committed transactions to be the start
-// of a new history; see planner.PlanRestore. It erases the log, so the replica
+// of a new history; see replication.PlanRestore. It erases the log, so the replica
 // must next be opened with ForceRecovery. now is in Unix milliseconds.
 func Rebase(fs vfs.FS, directory string, now int64) error {
 	if err := fs.RemoveAll(fs.PathJoin(directory, logDirectoryName)); err != nil {
@@ -47,7 +47,7 @@ func Rebase(fs vfs.FS, directory string, now int64) error {
 		if err != nil {
 			return err
 		}
-		for _, transaction := range planner.PlanRestore(state, now) {
+		for _, transaction := range replication.PlanRestore(state, now) {
 			changes := []*ledger.Change{state.Load(transaction)}
 			data, _, err := encodeBatch(position.Term, changes, false)
 			if err != nil {

@@ -18,10 +18,10 @@ const (
 	maxResponseDelay = 8 * time.Millisecond
 )
 
-// SessionStream is an agent's stream. Recv must return once ServeSession has.
+// SessionStream is an agent's stream. RecvMsg must return once ServeSession has.
 type SessionStream interface {
 	Context() context.Context
-	Recv() (*agentpb.SessionRequest, error)
+	RecvMsg(request any) error
 	Send(*agentpb.SessionResponse) error
 }
 
@@ -63,13 +63,15 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 	defer func() { _ = r.post(context.Background(), func() { r.core.CloseSession(session) }) }()
 	go func() {
 		var err error
-		for request := first; err == nil; request, err = stream.Recv() {
+		// A heartbeat leaves its message for the next request, and so allocates nothing.
+		for request := first; err == nil; err = stream.RecvMsg(request) {
 			if len(request.Registrations)+len(request.Reports) == 0 {
 				r.heartbeats.add(session)
 				continue
 			}
 			refusals := removeUnauthorized(request, authorize)
 			handleRequest := r.core.prepareSessionRequest(session, request)
+			request = &agentpb.SessionRequest{}
 			err = r.post(ctx, func() {
 				for _, refusal := range refusals {
 					r.core.RefuseRegistration(session, refusal)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/framed"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -28,7 +29,7 @@ func (s *joiningStream) Send(response *agentpb.SessionResponse) error {
 }
 
 func TestScheduleLargerThanAMessageArrivesAsOneUpdate(t *testing.T) {
-	name, objects := strings.Repeat("n", 1000), make([]*ledgerpb.Object, 2*agentpb.MaxMessageBytes/1000)
+	name, objects := strings.Repeat("n", 1000), make([]*ledgerpb.Object, 2*framed.MaxMessageBytes/1000)
 	for index := range objects {
 		objects[index] = &ledgerpb.Object{Id: uint64(index), Name: name}
 	}
@@ -36,9 +37,9 @@ func TestScheduleLargerThanAMessageArrivesAsOneUpdate(t *testing.T) {
 
 	err := sendInParts(stream, &agentpb.SessionResponse{Updates: []*agentpb.ScheduleUpdate{{Cell: "a", Full: true, Objects: objects}, {Cell: "b"}}})
 
-	if err != nil || stream.maxMessageBytes > agentpb.MaxMessageBytes || len(stream.updates) != 2 {
+	if err != nil || stream.maxMessageBytes > framed.MaxMessageBytes || len(stream.updates) != 2 {
 		t.Fatalf("%d updates in messages of up to %d bytes, error = %v, expected 2 within %d",
-			len(stream.updates), stream.maxMessageBytes, err, agentpb.MaxMessageBytes)
+			len(stream.updates), stream.maxMessageBytes, err, framed.MaxMessageBytes)
 	}
 	if first, second := stream.updates[0], stream.updates[1]; !first.Full || !slices.Equal(first.Objects, objects) || len(second.Objects) != 0 {
 		t.Errorf("full = %t with %d and %d objects, expected %d in the first update", first.Full, len(first.Objects), len(second.Objects), len(objects))

@@ -82,11 +82,10 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 // watches do so at once, which bounds the CPU time of their filters and the memory of their reads.
 func (r *Replica) scanFeed(ctx context.Context, request *shardpb.WatchRequest, result *shardpb.WatchResult) error {
 	if tenant := request.Tasks.GetTenant(); tenant != "" {
-		release, err := r.feedScans.Acquire(ctx, tenant, maxTenantFeedScans)
-		if err != nil {
+		if err := r.feedScans.Acquire(ctx, tenant, 1, 0); err != nil {
 			return err
 		}
-		defer release()
+		defer r.feedScans.Release(tenant, 1)
 	}
 	transactions, err := r.store.ReadFeed(ctx, result.Sequence)
 	if err != nil {

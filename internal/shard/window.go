@@ -6,10 +6,13 @@ import (
 )
 
 const (
-	// The window has commandsPerMillisecond for each millisecond of the base latency, which is
-	// more than twice what the loop executes in that time, and at least minWindowCommands.
-	commandsPerMillisecond = 256
+	// The window has commandsPerMillisecond for each millisecond of the base latency after the first, and at
+	// least minWindowCommands. Across a network, a typical commit under load takes three times the shortest.
+	commandsPerMillisecond = 512
 	minWindowCommands      = 512
+	// It is sharedWindowFactor times that unless one tenant floods. The usual commit takes several times the
+	// base latency, so the narrow window would cap many tenants' load below the loop's rate.
+	sharedWindowFactor = 4
 	// The base latency is the shortest of the present latencyPeriod and the one before it.
 	latencyPeriod = 2 * time.Second
 )
@@ -27,9 +30,13 @@ type commitWindow struct {
 	minLatency, previousMinLatency time.Duration
 }
 
-func (w *commitWindow) isFull() bool {
+func (w *commitWindow) isFull(isFlooded bool) bool {
 	baseLatency := min(w.minLatency, cmp.Or(w.previousMinLatency, w.minLatency))
-	return w.commandCount >= max(minWindowCommands, int(commandsPerMillisecond*baseLatency/time.Millisecond))
+	size := max(minWindowCommands, int(commandsPerMillisecond*(baseLatency-time.Millisecond)/time.Millisecond))
+	if !isFlooded {
+		size *= sharedWindowFactor
+	}
+	return w.commandCount >= size
 }
 
 func (w *commitWindow) addCommands(count int) {

@@ -32,7 +32,7 @@ func getRetention(policy *ledgerpb.Policy) int64 {
 
 // expiryTable deletes a finished task's rows one retention after it finished.
 // Each row of the table lists the keys of tasks that finished in one second of
-// one write, so expiry reads no task. One prefix stands for a task's decisions.
+// one write, so expiry reads no task. One prefix stands for a task's decisions, and one for its specs.
 type expiryTable struct {
 	// newRows holds the lists of the write in progress, by time.
 	newRows     map[int64][][]byte
@@ -112,12 +112,12 @@ func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime in
 }
 
 func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listTime int64) (err error) {
-	decisions, err := db.NewIter(nil)
+	prefixed, err := db.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, decisions.Close()) }()
-	for len(keys) > 0 && decisions.Error() == nil {
+	defer func() { err = errors.Join(err, prefixed.Close()) }()
+	for len(keys) > 0 && prefixed.Error() == nil {
 		key, length := protowire.ConsumeBytes(keys)
 		if length < 0 {
 			return protowire.ParseError(length)
@@ -129,13 +129,13 @@ func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []by
 		if bytes.HasPrefix(key, []byte{tableRequeues}) {
 			delete(e.postponedUntil, parseLastNumber(key))
 		}
-		if !bytes.HasPrefix(key, []byte{tableDecisions}) {
+		if !bytes.HasPrefix(key, []byte{tableDecisions}) && !bytes.HasPrefix(key, []byte{tableSpecs}) {
 			rows.delete(key)
 			continue
 		}
-		decisions.SetBounds(key, makeUpperBound(key))
-		for decisions.First(); decisions.Valid(); decisions.Next() {
-			rows.delete(decisions.Key())
+		prefixed.SetBounds(key, makeUpperBound(key))
+		for prefixed.First(); prefixed.Valid(); prefixed.Next() {
+			rows.delete(prefixed.Key())
 		}
 	}
 	return nil

@@ -4,15 +4,22 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
+	"math"
+	"sort"
 
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// loadChunkRecords is the number of tasks or objects in one part of Load. It spreads the cost of waking goroutines.
-const loadChunkRecords = 2048
+const (
+	// loadChunkRecords is the number of tasks or objects in one part of Load. It spreads the cost of waking goroutines.
+	loadChunkRecords = 2048
+	// Load reads loadRangeCount ranges of a table at once, and decodes decodedChunkCount parts ahead.
+	loadRangeCount     = 3
+	decodedChunkCount  = 6
+	maxReadAheadChunks = 1 << 12
+)
 
 // ReadPosition returns the log position that the written records reflect.
 func (s *Store) ReadPosition() (raftlog.Position, error) {
@@ -24,9 +31,13 @@ func (s *Store) ReadPosition() (raftlog.Position, error) {
 }
 
 // Load passes every live record to visit, cells before tasks before objects,
-// and returns the log position that they reflect. It reads no history.
+// and returns the log position that they reflect. It reads no history. The decoded
+// tasks of a part are valid only during its visit, as ledger.TaskDecoder says.
 // Nothing may have been appended since Open or InstallSnapshot.
 func (s *Store) Load(visit func(ledger.StoredRecords)) (raftlog.Position, error) {
+	// OpenSnapshot would give the unflushed tasks their rows meanwhile.
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
 	progress, err := s.readProgress()
 	if err != nil {
 		return raftlog.Position{}, err
@@ -46,20 +57,51 @@ func (s *Store) Load(visit func(ledger.StoredRecords)) (raftlog.Position, error)
 		return raftlog.Position{}, err
 	}
 	visitChunk(ledger.StoredRecords{Transaction: first})
-	return getPosition(progress), errors.Join(s.scanChunks(tableLiveTasks, s.decodeTasks, visitChunk), s.scanChunks(tableObjects, s.decodeObjects, visitChunk))
-}
-
-func (s *Store) decodeTasks(rows []string) (records ledger.StoredRecords, err error) {
-	records = ledger.StoredRecords{Transaction: &ledgerpb.Transaction{Tasks: make([]*ledgerpb.Task, len(rows))}, EncodedTasks: rows}
-	for index, row := range rows {
-		if records.Tasks[index], err = ledger.DecodeStoredTask(row); err != nil {
-			return records, s.reportCorruption(fmt.Errorf("a live task: %w", err))
-		}
+	taskScans, err := s.splitTable(tableLiveTasks, progress.Sequence)
+	if err != nil {
+		return raftlog.Position{}, err
 	}
-	return records, s.restoreLiveSpecs(records.Tasks)
+	return getPosition(progress), errors.Join(
+		scanChunks(append(taskScans, s.scanUnflushedLiveTasks), s.decodeTasks, visitChunk),
+		scanChunks([]rowScan{s.newRangeScan(tableObjects, 0, math.MaxUint64)}, s.decodeObjects, visitChunk),
+	)
 }
 
-func (s *Store) decodeObjects(rows []string) (ledger.StoredRecords, error) {
+// rowScan visits the values of some rows, in order.
+type rowScan func(visit func(value []byte)) error
+
+// newRangeScan returns the scan of the rows with ids in [startID, endID).
+func (s *Store) newRangeScan(table byte, startID, endID uint64) rowScan {
+	return func(visit func([]byte)) error {
+		return s.scanRows(makeNumberKey(table), makeNumberKey(table, startID), func(key, value []byte) (bool, error) {
+			if parseLastNumber(key) >= endID {
+				return false, nil
+			}
+			visit(value)
+			return true, nil
+		})
+	}
+}
+
+func (s *Store) scanUnflushedLiveTasks(visit func([]byte)) error {
+	unflushed := s.unflushed.getView()
+	return unflushed.scanRecords(0, func(_ uint64, record []byte) (bool, error) {
+		if !isFinishedRecord(record) {
+			visit(record)
+		}
+		return true, nil
+	})
+}
+
+func (s *Store) decodeTasks(rows []string, decoder *ledger.TaskDecoder) (ledger.StoredRecords, error) {
+	tasks, err := decoder.DecodeTasks(rows)
+	if err != nil {
+		return ledger.StoredRecords{}, s.reportCorruption(fmt.Errorf("a live task: %w", err))
+	}
+	return ledger.StoredRecords{Transaction: &ledgerpb.Transaction{Tasks: tasks}, EncodedTasks: rows}, s.restoreLiveSpecs(tasks)
+}
+
+func (s *Store) decodeObjects(rows []string, _ *ledger.TaskDecoder) (ledger.StoredRecords, error) {
 	records := ledger.StoredRecords{Transaction: &ledgerpb.Transaction{}}
 	for _, row := range rows {
 		object := &ledgerpb.Object{}
@@ -71,40 +113,86 @@ func (s *Store) decodeObjects(rows []string) (ledger.StoredRecords, error) {
 	return records, nil
 }
 
-// scanChunks visits every record of a table, in order. Other goroutines read and decode the chunks ahead.
-func (s *Store) scanChunks(table byte, decode func(rows []string) (ledger.StoredRecords, error), visit func(ledger.StoredRecords)) (err error) {
-	type chunk struct {
-		records ledger.StoredRecords
-		err     error
+// loadChunk is a part of a table on its way through scanChunks.
+type loadChunk struct {
+	rows    []string
+	records ledger.StoredRecords
+	err     error
+	decoded chan struct{}
+}
+
+// scanChunks visits the records of scans, in order, in at least one chunk each. Other goroutines run the scans, and decode the next chunks.
+func scanChunks(scans []rowScan, decode func([]string, *ledger.TaskDecoder) (ledger.StoredRecords, error), visit func(ledger.StoredRecords)) (err error) {
+	var ranges []chan *loadChunk
+	for _, scan := range scans {
+		// The caller keeps every row, so reading ahead takes no more memory.
+		chunks := make(chan *loadChunk, maxReadAheadChunks)
+		ranges = append(ranges, chunks)
+		go readChunks(scan, chunks)
 	}
-	chunks := make(chan chan chunk, runtime.GOMAXPROCS(0))
-	startDecoding := func(rows []string, scanErr error) {
-		result := make(chan chunk, 1)
-		chunks <- result
-		go func() {
-			records, err := decode(rows)
-			result <- chunk{records, cmp.Or(scanErr, err)}
-		}()
-	}
+	// While one chunk is visited, decodedChunks holds the next ones, and another may wait to enter.
+	decoders := make([]ledger.TaskDecoder, decodedChunkCount+2)
+	decodedChunks := make(chan *loadChunk, decodedChunkCount)
 	go func() {
-		defer close(chunks)
-		var rows []string
-		scanErr := s.scanRows(makeNumberKey(table), nil, func(_, value []byte) (bool, error) {
-			rows = append(rows, string(value))
-			if len(rows) == loadChunkRecords {
-				startDecoding(rows, nil)
-				rows = make([]string, 0, loadChunkRecords)
+		defer close(decodedChunks)
+		chunkCount := 0
+		for _, chunks := range ranges {
+			for chunk := range chunks {
+				decoder := &decoders[chunkCount%len(decoders)]
+				chunkCount++
+				go func() {
+					defer close(chunk.decoded)
+					if chunk.err == nil {
+						chunk.records, chunk.err = decode(chunk.rows, decoder)
+					}
+				}()
+				decodedChunks <- chunk
 			}
-			return true, nil
-		})
-		startDecoding(rows, scanErr)
+		}
 	}()
-	for result := range chunks {
-		decoded := <-result
-		err = cmp.Or(err, decoded.err)
+	for chunk := range decodedChunks {
+		<-chunk.decoded
+		err = cmp.Or(err, chunk.err)
 		if err == nil {
-			visit(decoded.records)
+			visit(chunk.records)
 		}
 	}
 	return err
+}
+
+// readChunks sends the rows of scan to chunks, and closes that.
+func readChunks(scan rowScan, chunks chan<- *loadChunk) {
+	defer close(chunks)
+	rows := []string{}
+	err := scan(func(value []byte) {
+		rows = append(rows, string(value))
+		if len(rows) == loadChunkRecords {
+			chunks <- &loadChunk{rows: rows, decoded: make(chan struct{})}
+			rows = make([]string, 0, loadChunkRecords)
+		}
+	})
+	chunks <- &loadChunk{rows: rows, err: err, decoded: make(chan struct{})}
+}
+
+// splitTable returns up to loadRangeCount scans that cover the table, and have about equal sizes on disk.
+func (s *Store) splitTable(table byte, maxID uint64) (scans []rowScan, err error) {
+	if err := s.acquireDatabase(); err != nil {
+		return nil, err
+	}
+	defer s.users.Done()
+	measureThrough := func(id int) uint64 {
+		byteCount, measureErr := s.db.EstimateDiskUsage(makeNumberKey(table, 0), makeNumberKey(table, uint64(id)))
+		err = cmp.Or(err, measureErr)
+		return byteCount
+	}
+	totalBytes := measureThrough(int(maxID))
+	var startID uint64
+	for index := uint64(1); index < loadRangeCount; index++ {
+		endID := uint64(sort.Search(int(maxID), func(id int) bool { return measureThrough(id) >= totalBytes*index/loadRangeCount }))
+		if endID > startID {
+			scans = append(scans, s.newRangeScan(table, startID, endID))
+			startID = endID
+		}
+	}
+	return append(scans, s.newRangeScan(table, startID, math.MaxUint64)), err
 }

@@ -11,6 +11,7 @@ import (
 )
 
 // The records of a task may omit a large spec, which then has a row in tableSpecs.
+// That row has the last spec. Each amendment has a further row, from which an earlier record gets its values.
 const (
 	// InlineFormatVersion is the version of a batch, and of a store, in which every task has its spec.
 	// A store keeps it until it gets a batch of FormatVersion, so that release 0.1.0 can install its snapshots.
@@ -68,8 +69,33 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 	if err != nil || !isInline && hasRow {
 		return err
 	}
+	if task.Spec.Original != nil {
+		encoded, err := ledger.GetAmendment(task.Spec).MarshalVT()
+		if err := errors.Join(err, batch.Set(makeAmendmentKey(task), encoded, nil)); err != nil {
+			return err
+		}
+	}
 	encoded, err := task.Spec.MarshalVT()
 	return errors.Join(err, batch.Set(key, encoded, nil))
+}
+
+// makeAmendmentKey inverts the task's revision, so that a scan from the key finds the last amendment up to that revision first.
+func makeAmendmentKey(task *ledgerpb.Task) []byte {
+	return makeNumberKey(tableSpecs, task.Id, ^task.Revision)
+}
+
+// undoLaterAmendments gives the spec that restoreSpec has read the values that held in the task's revision.
+func (s *Store) undoLaterAmendments(task *ledgerpb.Task) error {
+	if task.Spec.Original == nil {
+		return nil
+	}
+	amendment := task.Spec.Original
+	err := s.scanRows(makeNumberKey(tableSpecs, task.Id), makeAmendmentKey(task), func(key, value []byte) (bool, error) {
+		amendment = &ledgerpb.Amendment{}
+		return false, s.decodeRecord(key, value, amendment)
+	})
+	ledger.ApplyAmendment(task.Spec, amendment)
+	return err
 }
 
 // restoreSpec reads the spec of task if its record omitted that. It returns nil if the task has expired meanwhile.
@@ -81,7 +107,7 @@ func (s *Store) restoreSpec(task *ledgerpb.Task) (*ledgerpb.Task, error) {
 	if found, err := s.readRecord(makeNumberKey(tableSpecs, task.Id), task.Spec); !found {
 		return nil, err
 	}
-	return task, nil
+	return task, s.undoLaterAmendments(task)
 }
 
 // restoreLiveSpecs is restoreSpec for tasks that cannot have expired.

@@ -180,12 +180,17 @@ func (y *unflushedTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail)
 				continue
 			}
 			tail := liveTasks
-			if status, _ := ledger.FindNumber(record, ledger.TaskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
+			if isFinishedRecord(record) {
 				tail = shortTasks
 			}
 			tail.addRow(segment.getFirstID()+uint64(index), record)
 		}
 	}
+}
+
+func isFinishedRecord(record []byte) bool {
+	status, _ := ledger.FindNumber(record, ledger.TaskStatusField)
+	return isFinishedStatus(ledgerpb.Status(status))
 }
 
 // raiseFloor forgets the tasks with an id of at most floor.
@@ -211,7 +216,7 @@ func (y *unflushedTasks) reset(floor uint64) {
 	y.byteCount = 0
 }
 
-// recoverUnflushedTasks gives a row to each task that the database has only in its change feed.
+// recoverUnflushedTasks reads the tasks that the database has only in its change feed.
 func (s *Store) recoverUnflushedTasks(w *writer) error {
 	if w.progress.FlushedTaskId < w.progress.FeedFloor {
 		return fmt.Errorf("%w: flushed_task_id=%d precedes feed_floor=%d", ErrCorrupt, w.progress.FlushedTaskId, w.progress.FeedFloor)
@@ -220,14 +225,14 @@ func (s *Store) recoverUnflushedTasks(w *writer) error {
 		return err
 	}
 	s.unflushed.reset(w.progress.FlushedTaskId)
-	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, w.progress.FlushedTaskId+1), func(key, batch []byte) (bool, error) {
-		s.unflushed.addBatch(bytes.Clone(batch), parseLastNumber(key), w.progress.FlushedTaskId, w.progress.Time)
+	return s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, w.progress.FlushedTaskId+1), func(key, batch []byte) (bool, error) {
+		transactions, first := ledger.FieldScanner{Data: batch, Number: ledger.BatchTransactionsField}, &ledgerpb.Transaction{}
+		if err := s.decodeRecord(key, transactions.ScanNext(), first); err != nil {
+			return false, err
+		}
+		s.unflushed.addBatch(bytes.Clone(batch), parseLastNumber(key), w.progress.FlushedTaskId, first.Time)
 		return true, nil
 	})
-	if err != nil {
-		return err
-	}
-	return s.flushTasks(w)
 }
 
 // flushTasks gives every unflushed task its row.

@@ -35,11 +35,15 @@ type Demand struct {
 	IsContinuous bool
 	// Headroom is left free in every step that the profile uses.
 	Headroom Load
+	Ceiling  Ceiling
 	// Footprint must be free from the first grant to the end of the last, gaps included.
 	Footprint Load
 	// OccupiedFrom, unless it is 0, is an earlier time from which the job occupies Footprint.
 	OccupiedFrom int64
 }
+
+// Ceiling lowers the limits that a profile counts on, from Start on. It has no effect if Start is 0.
+type Ceiling struct{ Start, Power, Heat int64 }
 
 // ScaleLoad returns the job's load at the given power.
 func (d *Demand) ScaleLoad(power int64) Load {
@@ -54,9 +58,13 @@ func (d *Demand) GetOccupation(profile []Grant) Grant {
 	return Grant{cmp.Or(d.OccupiedFrom, profile[0].Start), profile[len(profile)-1].End, d.Footprint}
 }
 
-// findPower returns the highest power that the job can draw in step, or 0.
-func (d *Demand) findPower(step *Step) int64 {
-	power, freeHeat := min(d.Load.Power, step.Limit.Power-step.Reserved.Power-d.Headroom.Power), step.Limit.Heat-step.Reserved.Heat
+// findPower returns the highest power that the job can draw in step from start on, or 0.
+func (d *Demand) findPower(step *Step, start int64) int64 {
+	powerLimit, heatLimit := step.Limit.Power, step.Limit.Heat
+	if ceiling := &d.Ceiling; ceiling.Start != 0 && start >= ceiling.Start {
+		powerLimit, heatLimit = min(powerLimit, ceiling.Power), min(heatLimit, ceiling.Heat)
+	}
+	power, freeHeat := min(d.Load.Power, powerLimit-step.Reserved.Power-d.Headroom.Power), heatLimit-step.Reserved.Heat
 	if heat := max(0, freeHeat-d.Headroom.Heat); heat < d.Load.Heat && power >= d.MinPower {
 		power = min(power, MulDiv(d.Load.Power, heat, d.Load.Heat))
 	}
@@ -64,6 +72,11 @@ func (d *Demand) findPower(step *Step) int64 {
 		return 0
 	}
 	return power
+}
+
+// lacksDraw reports whether the step has less free power or heat than load.
+func (s *Step) lacksDraw(load *Load) bool {
+	return s.Limit.Power-s.Reserved.Power < load.Power || max(0, s.Limit.Heat-s.Reserved.Heat) < load.Heat
 }
 
 // smoothPower returns the power to grant after a grant of previous, where
@@ -90,7 +103,7 @@ func (t *Timeline) Fit(demand *Demand, profile []Grant) ([]Grant, bool) {
 	end, load := demand.Start+DivideUp(demand.Work, demand.Load.Power), demand.Load
 	load.add(&demand.Headroom)
 	load.add(&demand.Footprint)
-	if demand.Start <= demand.LatestStart && end <= demand.End && t.findShortStep(demand.Start, end, &load) == nil {
+	if demand.Start <= demand.LatestStart && end <= demand.End && demand.Ceiling.Start == 0 && t.findShortStep(demand.Start, end, &load) == nil {
 		return append(profile[:0], Grant{demand.Start, end, demand.Load}), true
 	}
 	return t.fitStepByStep(demand, profile[:0])
@@ -102,19 +115,34 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 	run, remainingBeforeRun := 0, remaining
 	latest := demand.End - DivideUp(remaining, demand.Load.Power)
 	steps, hasFootprint := t.Steps(demand.Start), demand.Footprint.Memory|demand.Footprint.Storage|demand.Footprint.Slots != 0
-	for index := range steps {
-		start, end := max(steps[index].Start, demand.Start), int64(Forever)
-		if index == 0 {
-			start = demand.Start
+	minLoad := demand.ScaleLoad(demand.MinPower)
+	minLoad.Power += demand.Headroom.Power
+	for index, end := 0, demand.Start; index < len(steps); {
+		if run == len(profile) && (!hasFootprint || run == 0 && demand.OccupiedFrom == 0) {
+			// Before a run, only the power and the heat of a step matter. On a full cell this skips most steps.
+			bound := latest
+			if run == 0 {
+				bound = min(bound, demand.LatestStart)
+			}
+			for index+1 < len(steps) && end <= bound && steps[index].lacksDraw(&minLoad) {
+				index++
+				end = steps[index].Start
+			}
 		}
+		step, start := &steps[index], end
+		end = Forever
 		if index+1 < len(steps) {
 			end = steps[index+1].Start
+		}
+		if start < demand.Ceiling.Start && demand.Ceiling.Start < end {
+			end = demand.Ceiling.Start
+		} else {
+			index++
 		}
 		if start > latest || len(profile) == 0 && start > demand.LatestStart {
 			break
 		}
-		step := &steps[index]
-		power := demand.findPower(step)
+		power := demand.findPower(step, start)
 		// Before its first grant, a job that cannot run needs no footprint either.
 		if hasFootprint && (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) &&
 			demand.Footprint.findShortResource(&step.Limit, &step.Reserved) != NoResource {

@@ -43,6 +43,8 @@ type Timeline struct {
 	offset        int
 	// mayBeOvercommitted is false only if no step has an overcommit of power or heat.
 	mayBeOvercommitted bool
+	// batch is nil unless it holds the reservations that wait for EndBatch.
+	batch *[]Grant
 }
 
 // New returns a timeline with zero limits and no reservations.
@@ -93,15 +95,28 @@ func (t *Timeline) Add(start, end int64, load Load) {
 	if start >= end || load == (Load{}) {
 		return
 	}
-	first := t.splitAt(start)
-	last := t.splitAt(end)
-	for index := first; index < last; index++ {
-		step := &t.steps[index]
-		step.Reserved.add(&load)
-		if step.Reserved.exceedsDrawLimit(&step.Limit) {
-			t.mayBeOvercommitted = true
-		}
+	if t.batch != nil {
+		*t.batch = append(*t.batch, Grant{start, end, load})
+		return
 	}
+	first := t.splitAt(start)
+	// Scanning to the end touches only steps that change. A search would miss the cache on others.
+	last := first + 1
+	for last < len(t.steps) && t.steps[last].Start < end {
+		last++
+	}
+	if last == len(t.steps) || t.steps[last].Start > end {
+		step := t.steps[last-1]
+		step.Start = end
+		t.insertStep(last, step)
+	}
+	steps, minFree := t.steps[first:last], int64(0)
+	for index := range steps {
+		step := &steps[index]
+		step.Reserved.add(&load)
+		minFree = min(minFree, step.Limit.Power-step.Reserved.Power, step.Limit.Heat-step.Reserved.Heat)
+	}
+	t.mayBeOvercommitted = t.mayBeOvercommitted || minFree < 0
 	t.mergeWithPrevious(last)
 	t.mergeWithPrevious(first)
 }

@@ -176,6 +176,18 @@ func TestFitIsValidAndForRigidJobsEarliest(t *testing.T) {
 	}
 }
 
+func TestFitStaysBelowCeilingFromItsStart(t *testing.T) {
+	timeline := New()
+	timeline.SetLimits([]Limit{{Start: 0, Load: Load{Power: 100, Heat: 100}}})
+	demand := &Demand{Load: Load{Power: 80}, MinPower: 40, Work: 80*10 + 50*20, LatestStart: Forever, End: horizon, Ceiling: Ceiling{Start: 10, Power: 50, Heat: 100}}
+
+	profile, found := timeline.Fit(demand, nil)
+
+	if expected := []Grant{{0, 10, Load{Power: 80}}, {10, 30, Load{Power: 50}}}; !found || !slices.Equal(profile, expected) {
+		t.Errorf("Fit = %+v, expected %+v", profile, expected)
+	}
+}
+
 func TestFindShortfallNamesTheResourceAndItsDeficit(t *testing.T) {
 	free := Load{Power: 10, Heat: 10, Memory: 10, Storage: -5, Slots: 10}
 	for load, expected := range map[Load]Shortfall{

@@ -38,7 +38,7 @@ type Policy struct {
 	CellTimeout *durationpb.Duration `protobuf:"bytes,5,opt,name=cell_timeout,json=cellTimeout,proto3" json:"cell_timeout,omitempty"`
 	// Silence after which a whole platform is fenced.
 	PlatformTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=platform_timeout,json=platformTimeout,proto3" json:"platform_timeout,omitempty"`
-	// Applies, on each shard by itself, where a tenant's own quota has a zero field.
+	// Applies, across the whole cluster, where a tenant's own quota has a zero field.
 	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	// Size of one tenant's retained, finished tasks on one shard, from which its new submissions there are refused.
 	HistoryLimitBytes *int64 `protobuf:"varint,8,opt,name=history_limit_bytes,json=historyLimitBytes,proto3,oneof" json:"history_limit_bytes,omitempty"`

@@ -140,7 +140,8 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_umbra_v1_task_proto_rawDescGZIP(), []int{1}
 }
 
-// TaskState is the lifecycle state of a task. The last four states are final.
+// TaskState is the lifecycle state of a task. The last four states are final,
+// except that RequeueTask makes a failed or rejected task pending again.
 type TaskState int32
 
 const (

@@ -31,8 +31,9 @@ type Quota struct {
 	ReservedEnergyWattHours float64 `protobuf:"fixed64,2,opt,name=reserved_energy_watt_hours,json=reservedEnergyWattHours,proto3" json:"reserved_energy_watt_hours,omitempty"`
 	CriticalPowerWatts      float64 `protobuf:"fixed64,3,opt,name=critical_power_watts,json=criticalPowerWatts,proto3" json:"critical_power_watts,omitempty"`
 	// The tenant's share of contended capacity, relative to the others' weights.
-	Weight        int64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
-	LiveTasks     int64 `protobuf:"varint,5,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
+	Weight    int64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	LiveTasks int64 `protobuf:"varint,5,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
+	// Limit on the total size of the tenant's artifacts. Checkpoints and results do not count.
 	StorageBytes  int64 `protobuf:"varint,6,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -62,6 +62,11 @@ def format_time(name: str, value: datetime | timedelta | None, origin: datetime)
     return None if value is None else value.astimezone(UTC).isoformat().replace("+00:00", "Z")
 
 
+def omit_unset(message: Message) -> Message:
+    """Return message without null or empty fields. A server refuses a field that it does not know, even if unset."""
+    return {name: value for name, value in message.items() if value not in (None, [], {})}
+
+
 def format_duration(value: timedelta | None) -> str | None:
     return None if value is None else f"{value.total_seconds():.6f}s"
 
@@ -127,12 +132,14 @@ class TaskSpec:
         self.to_message()
 
     def to_message(self) -> Message:
-        """Return the spec in the API's JSON form, in which null means unset."""
+        """Return the spec in the API's JSON form."""
         command = list_strings("command", self.command)
-        driver: Message = {"exec": {"command": command, "env": dict(self.env), "secrets": dict(self.secrets)}}
+        driver: Message = {
+            "exec": omit_unset({"command": command, "env": dict(self.env), "secrets": dict(self.secrets)})
+        }
         if self.synthetic:
             driver = {"synthetic": {"dirtyFraction": self.dirty_fraction}}
-        return driver | {
+        fields = {
             "powerWatts": self.power_watts,
             "minPowerWatts": self.min_power_watts,
             "heatWatts": self.heat_watts,
@@ -159,6 +166,7 @@ class TaskSpec:
             "image": self.image,
             "outputPaths": list_strings("output_paths", self.output_paths),
         }
+        return driver | omit_unset(fields)
 
 
 @dataclass(frozen=True)

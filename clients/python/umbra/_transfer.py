@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from umbra._lock import hold_lock_file
-from umbra._model import Message
+from umbra._model import Message, omit_unset
 from umbra._transport import Transport, UmbraError
 
 ProgressCallback = Callable[[int, int], None]
@@ -37,9 +37,8 @@ def upload_file(
     with path.open("rb") as file:
         digest = hashlib.file_digest(file, "sha256").hexdigest()
         size = file.tell()
-        response = transport.call(
-            "ArtifactService/CreateArtifact", key | {"sizeBytes": size, "sha256": digest, "isDirectory": is_directory}
-        )
+        content = omit_unset({"sizeBytes": size, "sha256": digest, "isDirectory": is_directory or None})
+        response = transport.call("ArtifactService/CreateArtifact", key | content)
         offset, part = 0, b""  # An empty part asks where to resume.
         while not response["artifact"].get("complete"):
             replication_seconds = size / MIN_REPLICATION_BYTES_PER_SECOND if offset + len(part) == size else 0
@@ -94,11 +93,20 @@ def download_output(transport: Transport, key: Message, name: str, size: int, pa
 
 def append_output(transport: Transport, key: Message, name: str, path: Path) -> str | None:
     """Append to path the part of an output that follows its present size, and return the whole output's digest."""
+    try:
+        return append_pieces(transport, key | {"includeSha256": True}, name, path)
+    except UmbraError as error:
+        if 'unknown field "includeSha256"' not in error.message:
+            raise
+    return append_pieces(transport, key, name, path)  # The server runs release 0.1.0.
+
+
+def append_pieces(transport: Transport, request: Message, name: str, path: Path) -> str | None:
     digest = None
     with path.open("ab") as file:
 
         def get_request() -> Message:
-            return key | {"ranges": [{"name": name, "offset": file.tell()}], "includeSha256": True}
+            return request | {"ranges": [{"name": name, "offset": file.tell()}]}
 
         for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
             if int(piece.get("offset", 0)) != file.tell():

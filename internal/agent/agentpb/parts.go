@@ -1,12 +1,19 @@
 package agentpb
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 // maxPartObjects keeps a part of an update to a few megabytes. The ledger bounds a cell's tasks, but not its objects.
 const maxPartObjects = 2048
 
 // SplitUpdates moves the objects of each large update into partial updates that precede it.
 func SplitUpdates(updates []*ScheduleUpdate) []*ScheduleUpdate {
+	if !slices.ContainsFunc(updates, func(update *ScheduleUpdate) bool { return len(update.Objects) > maxPartObjects }) {
+		return updates
+	}
 	parts := make([]*ScheduleUpdate, 0, len(updates))
 	for _, update := range updates {
 		for ; len(update.Objects) > maxPartObjects; update.Objects = update.Objects[maxPartObjects:] {

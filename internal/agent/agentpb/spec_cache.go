@@ -31,7 +31,10 @@ func (c *SpecCache) Restore(update *ScheduleUpdate) error {
 	for _, task := range update.Tasks {
 		if task.Spec != nil {
 			c.addIfLarge(update.Cell, task)
-		} else if task.Spec = c.byCell[update.Cell][task.Id]; task.Spec == nil {
+			continue
+		}
+		task.Spec = c.byCell[update.Cell][task.Id]
+		if task.Spec == nil {
 			return fmt.Errorf("the update of cell %s omits the spec of task %d, which no earlier update carried", update.Cell, task.Id)
 		}
 	}

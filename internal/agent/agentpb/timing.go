@@ -9,6 +9,4 @@ const (
 	HeartbeatInterval = 500 * time.Millisecond
 	// MaxHeartbeatInterval replaces it on a leader with thousands of sessions.
 	MaxHeartbeatInterval = time.Second
-	// MaxMessageBytes bounds one message of a session, in each direction.
-	MaxMessageBytes = 64 << 20
 )

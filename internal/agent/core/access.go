@@ -58,6 +58,17 @@ func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
 	c.wakeJob(objectID)
 }
 
+// FindTask returns the schedule's record of a task, or nil.
+func (c *Cell) FindTask(taskID uint64) *ledgerpb.Task {
+	if j := c.findJob(taskID); j != nil {
+		return j.task
+	}
+	return nil
+}
+
+// ToLedgerTime converts a time of the cell's monotonic clock.
+func (c *Cell) ToLedgerTime(now int64) int64 { return now + c.clockOffset }
+
 // IsPreparing reports whether the directories of a task that is moving here are being written.
 func (c *Cell) IsPreparing(taskID uint64) bool {
 	j := c.findJob(taskID)

@@ -62,6 +62,8 @@ type Cell struct {
 	// reporters maps a report's number to the job that awaits its result.
 	reporters     map[uint64]*job
 	commitLimiter commitLimiter
+	// isCopyQueueStale is set if a periodic copy that waited may now begin.
+	isCopyQueueStale bool
 
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
@@ -71,6 +73,7 @@ type Cell struct {
 
 	budget    budget
 	sensor    sensorStatus
+	unpacked  unpackedStatus
 	disk      diskWatchdog
 	store     store
 	inventory inventory
@@ -120,6 +123,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
+		c.unpacked.recordedBytes = update.Record.Agent.GetUnpackedBytes()
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}
@@ -209,6 +213,7 @@ func (c *Cell) Advance(now int64) {
 			c.advanceJob(c.jobs.all[index])
 		}
 	}
+	c.beginNextCopy()
 	c.enforceLimits()
 	for _, j := range c.visitedJobs {
 		j.isVisited = false
@@ -218,7 +223,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
+	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.reportUnpackedBytes(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

@@ -32,6 +32,8 @@ type commit struct {
 	receipts []*ledgerpb.Receipt
 	// bytesSent is what this version cost the source, and priorBytes what the earlier rounds of its move did.
 	bytesSent, priorBytes int64
+	// pausedTime is for how long its capture stopped the job.
+	pausedTime int64
 }
 
 // RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
@@ -119,6 +121,8 @@ func (c *Cell) chooseCommit(j *job) {
 		c.dropCommit(j)
 		j.commit = &commit{purpose: PurposeRequested}
 	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
+	case c.isResumePointLost(j):
+		c.beginCheckpoint(j, PurposePeriodic)
 	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) && !j.takesPoints() || !c.isDue(j, j.checkpointAt):
 	case j.workDone == j.capturedWork:
 		j.scheduleNextCheckpoint(c.now)
@@ -126,6 +130,17 @@ func (c *Cell) chooseCommit(j *job) {
 	default:
 		c.beginCheckpoint(j, PurposePeriodic)
 	}
+}
+
+// isResumePointLost reports whether no replica has the version from which the job would resume, so that its state is only in the instance.
+func (c *Cell) isResumePointLost(j *job) bool {
+	content, record := ledger.GetResumePoint(j.task).GetContent(), c.findObject(j.id).getRecord()
+	if record == nil || !ledger.HasData(content) || content.Epoch == j.epoch && len(ledger.GetPoints(j.task)) > 0 {
+		return false // The ledger forgets a lost point of the present instance.
+	}
+	return !c.findObject(j.id).mayRestore(content) && !slices.ContainsFunc(record.Replicas, func(replica *ledgerpb.Replica) bool {
+		return ledger.CompareVersions(replica.Point, content) == 0 || replica.Verified && ledger.CompareVersions(record.Content, content) == 0
+	})
 }
 
 func (c *Cell) dropCommit(j *job) {
@@ -169,6 +184,7 @@ func (c *Cell) startCapture(j *job) {
 func (c *Cell) completeCapture(j *job, result Result) {
 	pending := j.commit
 	pending.bytesSent += result.BytesSent
+	pending.pausedTime = result.PausedTime
 	if rate := j.getWorkRate(); rate > 0 {
 		c.visitJob(j)
 		j.workDone = max(pending.workDone, j.workDone-rate*result.PausedTime)

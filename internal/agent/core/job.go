@@ -61,7 +61,9 @@ type instance struct {
 	workDone, workTime int64
 	// progressAt is the earliest time of the next progress report.
 	progressAt int64
-	// progressSentAt is the time of the last one, or 0.
+	// restoreReportAt is the earliest time of the next report that the instance waits for its resume point.
+	restoreReportAt int64
+	// progressSentAt is the time of the last progress report, or 0.
 	progressSentAt int64
 
 	// lastSequence numbers the versions. It continues from the restored checkpoint.
@@ -138,6 +140,7 @@ func (c *Cell) advanceJob(j *job) {
 	if !c.hasSchedule {
 		return // Only a schedule tells whether a saved exit is obsolete.
 	}
+	wasSending := j.takesPoints() && j.commit.isPeriodicTransfer()
 	if j.phase != phaseAbsent && !c.isCurrent(j) {
 		c.removeInstance(j)
 	}
@@ -155,6 +158,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.followGracePeriod(j)
 		c.advanceCommit(j)
 	}
+	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
 	j.isWaiting = j.lastRequestID > j.answeredRequestID
 	c.updateDemand(j)
 }
@@ -199,7 +203,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
 			workDone: restored.GetWorkDone(), workTime: c.now, capturedWork: restored.GetWorkDone(),
 			lastSequence: restored.GetContent().GetSequence(), outputCount: restored.GetOutputCount(),
-			progressAt: c.now + firstProgressDelay,
+			progressAt: c.now + firstProgressDelay, restoreReportAt: c.now + restoreReportInterval,
 		}
 		if restored != j.task.Checkpoint {
 			j.outputs = slices.Clip(restored.NewOutputs)
@@ -229,7 +233,10 @@ func (c *Cell) startInstance(j *job) {
 	switch {
 	case !ledger.NeedsObject(j.task.Spec):
 		c.runInstance(j, content)
-	case j.operation == nil && (!ledger.HasData(content) || c.findObject(j.id).mayRestore(content)) && c.isDue(j, j.retry.retryAt):
+	case j.operation != nil:
+	case ledger.HasData(content) && !c.findObject(j.id).mayRestore(content):
+		c.reportRestoreWait(j)
+	case c.isDue(j, j.retry.retryAt):
 		j.directoryOwner = j.task
 		c.startJobOperation(j, &Operation{Kind: OperationStart})
 	}

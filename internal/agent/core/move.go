@@ -157,7 +157,8 @@ func (c *Cell) completePrecopy(j *job) {
 	m, previous := j.move, j.commit
 	c.visitJob(j)
 	m.unsentBytes = estimateDirtyBytes(j, j.workDone-previous.workDone)
-	isShort := c.now-m.roundStartedAt <= handoffBudget
+	// Another round pauses the job as long again, for its image, and can save only the rest of this one's time.
+	isShort := c.now-m.roundStartedAt-previous.pausedTime <= max(handoffBudget, previous.pausedTime)
 	isShrinking := m.roundCount == 1 && c.isConverging(j) || m.roundCount > 1 && 2*previous.bytesSent <= m.lastSentBytes
 	m.lastSentBytes = previous.bytesSent
 	m.mayResume = isShort || previous.bytesSent <= c.countLinkBytes(handoffBudget)

@@ -221,3 +221,19 @@ func TestSmallStateThatTheChainHoldsMovesWithoutPrecopy(t *testing.T) {
 		h.capture(expected)
 	}
 }
+
+func TestPrecopyRoundsEndOnceTheirPauseIsMostOfTheirTime(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, 10*hour)
+	task.Spec.StateBytes, task.CheckpointInterval, task.Move = 4e9, hour, newMove(7)
+	h.put(task)
+	for _, round := range []struct{ transferTime, sentBytes int64 }{{80 * second, 4e9}, {second, 4e7}} {
+		const pausedTime = 2 * second
+		operation := h.findOperation(core.OperationCapture)
+		h.elapse(pausedTime)
+		h.complete(core.OperationCapture, core.Result{Content: newContent(operation.Content.Epoch, operation.Content.Sequence), PausedTime: pausedTime})
+		h.elapse(round.transferTime)
+		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: round.sentBytes})
+	}
+	h.capture(core.PurposeHandoff)
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -21,7 +22,7 @@ const (
 
 // A cell sends one periodic version at a time of the jobs that take recovery points, and one more for each
 // jobsPerTransfer jobs. The others take local points meanwhile, so no version ages in the link's queue.
-const jobsPerTransfer = 40
+const jobsPerTransfer = 100
 
 // getPeriod returns the time between two periodic versions of the job, of any level.
 func (j *job) getPeriod() int64 {
@@ -31,34 +32,85 @@ func (j *job) getPeriod() int64 {
 	return ledger.GetCheckpointPeriod(j.task)
 }
 
-func (j *job) takesPoints() bool { return j.task.Recovery.GetLocalInterval() > 0 }
+func (j *job) takesPoints() bool { return j.task.GetRecovery().GetLocalInterval() > 0 }
 
-// chooseLevel returns the level of the job's next periodic version. It compares the job's
-// work with what the ledger has saved, so a copy that fails or is lost is soon repeated.
+// chooseLevel returns the level of the periodic version that the job begins now.
 func (c *Cell) chooseLevel(j *job) level {
 	if !j.takesPoints() {
 		return levelAcknowledged
 	}
-	chosen, record := levelLocal, c.findObject(j.id).getRecord()
-	switch {
-	case j.hasUncommittedRequest(), j.isCopyDue(j.task.Checkpoint, j.task.CheckpointInterval):
-		chosen = levelAcknowledged
-	case j.isCopyDue(ledger.FindOffCellCheckpoint(j.task), j.task.Recovery.PartnerInterval):
-		chosen = levelPartner
+	c.isCopyQueueStale = true
+	if next, chosen := c.findNextCopy(j); next == j {
+		return chosen
 	}
-	if chosen == levelLocal || c.IsPlatformEvacuating() || c.countPeriodicTransfers() > len(c.jobs.all)/jobsPerTransfer || isAnyFetching(record, c.listReplicas(record, chosen)) {
-		return levelLocal
-	}
-	return chosen
+	return levelLocal
 }
 
-// isCopyDue reports whether the job has run for about interval since saved, which may
-// be nil. A copy in the job's last half interval would save less than it costs.
-func (j *job) isCopyDue(saved *ledgerpb.Checkpoint, interval int64) bool {
+// beginNextCopy begins the most valuable copy after a transfer has ended or a job has saved, so that the link does not idle while one is due.
+func (c *Cell) beginNextCopy() {
+	if !c.isCopyQueueStale {
+		return
+	}
+	if j, _ := c.findNextCopy(nil); j != nil {
+		j.checkpointAt = c.now
+		c.advanceJob(j)
+	}
+	c.isCopyQueueStale = false
+}
+
+// findNextCopy returns the job whose version should leave the cell now, or nil, and its level. savingJob, which may
+// be nil, is about to save anyway, so its copy is due half a period early.
+func (c *Cell) findNextCopy(savingJob *job) (next *job, nextLevel level) {
+	if c.IsPlatformEvacuating() || c.countPeriodicTransfers() > len(c.jobs.all)/jobsPerTransfer {
+		return nil, levelLocal
+	}
+	maxValue := 0.0
+	for _, j := range c.jobs.all {
+		if j.phase != phaseRunning || !j.takesPoints() || j.commit != nil || j.move != nil {
+			continue
+		}
+		workDone, leadTime := j.workDone+j.getWorkRate()*(c.now-j.workTime), int64(0)
+		if j == savingJob {
+			leadTime = j.getPeriod() / 2
+		} else if workDone == j.capturedWork {
+			continue
+		}
+		chosen, value := j.findDueCopy(workDone, leadTime)
+		if record := c.findObject(j.id).getRecord(); value > maxValue && !isAnyFetching(record, c.listReplicas(record, chosen)) {
+			next, nextLevel, maxValue = j, chosen, value
+		}
+	}
+	return next, nextLevel
+}
+
+// findDueCopy returns the highest level that is due, and the run time that a copy would save for each byte, which is 0
+// if none is due. It compares workDone with what the ledger has saved, so a copy that fails or is lost is soon repeated.
+func (j *job) findDueCopy(workDone, leadTime int64) (chosen level, value float64) {
+	if j.hasUncommittedRequest() {
+		return levelAcknowledged, math.Inf(1)
+	}
+	partnerValue := j.computeCopyValue(workDone, leadTime, ledger.FindOffCellCheckpoint(j.task), j.task.Recovery.PartnerInterval)
+	value = j.computeCopyValue(workDone, leadTime, j.task.Checkpoint, j.task.CheckpointInterval)
+	if value > 0 {
+		return levelAcknowledged, max(value, partnerValue)
+	}
+	return levelPartner, partnerValue
+}
+
+// computeCopyValue returns the run time since saved, which may be nil, for each byte to send, or 0 if that time
+// is less than interval. A copy in the job's last half interval would save less than it costs.
+func (j *job) computeCopyValue(workDone, leadTime int64, saved *ledgerpb.Checkpoint, interval int64) float64 {
 	power := j.task.Spec.Power
-	unsavedTime, remainingTime := (j.workDone-saved.GetWorkDone())/power, (getRequestedWork(j.task)-j.workDone)/power
+	unsavedTime, remainingTime := (workDone-saved.GetWorkDone())/power+leadTime, (getRequestedWork(j.task)-workDone)/power
 	isNearEnd := remainingTime > 0 && remainingTime < interval/2
-	return interval > 0 && interval < 2*j.task.Spec.Duration && unsavedTime+j.getPeriod()/2 >= interval && !isNearEnd
+	if interval == 0 || interval >= 2*j.task.Spec.Duration || unsavedTime < max(interval, ledger.MinCheckpointPeriod) || isNearEnd {
+		return 0
+	}
+	byteCount := ledger.GetCheckpointBytes(j.task.Spec)
+	if saved != nil {
+		byteCount = estimateDirtyBytes(j, interval*power)
+	}
+	return float64(unsavedTime) / float64(1+byteCount)
 }
 
 // hasUncommittedRequest reports whether the instance has resumed from a point with outputs that its program asked to commit.
@@ -68,11 +120,16 @@ func (j *job) hasUncommittedRequest() bool {
 
 func (c *Cell) countPeriodicTransfers() (count int) {
 	for _, j := range c.jobs.all {
-		if pending := j.commit; pending != nil && pending.purpose == PurposePeriodic && pending.level != levelLocal {
+		if j.commit.isPeriodicTransfer() {
 			count++
 		}
 	}
 	return count
+}
+
+// isPeriodicTransfer reports whether pending, which may be nil, is a periodic version that leaves the cell.
+func (pending *commit) isPeriodicTransfer() bool {
+	return pending != nil && pending.purpose == PurposePeriodic && pending.level != levelLocal
 }
 
 // listReplicas returns the other cells to which a version of the given level is copied, in order.

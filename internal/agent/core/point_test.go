@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -69,5 +70,74 @@ func TestPointDoesNotAnswerRequest(t *testing.T) {
 	h.capture(core.PurposeRequested)
 	if operation := h.findOperation(core.OperationReplicate); operation == nil || len(operation.Cells) != 2 {
 		t.Errorf("replication = %+v, expected one to both other replicas", operation)
+	}
+}
+
+// newResumedTask returns a second instance, and its object, whose replicas have all verified the checkpoint.
+func newResumedTask() (*pb.Task, *pb.Object) {
+	task := newTask(1, 100*watt, hour)
+	task.Epoch, task.Spec.StateBytes, task.CheckpointInterval = 2, 20e6, 1000*second
+	task.Checkpoint = &pb.Checkpoint{Content: newContent(1, 1)}
+	return task, newObject(1, task.Checkpoint.Content)
+}
+
+func (h *harness) loseEveryCopy(object *pb.Object) {
+	h.complete(core.OperationCheck, core.Result{Status: core.StatusLost})
+	for _, replica := range object.Replicas {
+		replica.Verified = false
+	}
+	h.put(object)
+}
+
+func TestRunningJobSavesAtOnceWhenEveryCopyIsLost(t *testing.T) {
+	task, object := newResumedTask()
+	h := newHarness(t, task, object)
+	h.complete(core.OperationStart, core.Result{Content: object.Content})
+
+	h.loseEveryCopy(object)
+	h.elapse(2 * second)
+
+	h.capture(core.PurposePeriodic)
+	if reports := takeReports(h, (*pb.Report).GetRestoreWait); len(reports) > 0 {
+		t.Errorf("reports = %v, expected none from a running job", reports)
+	}
+}
+
+func TestInstanceReportsThatItLacksItsResumePoint(t *testing.T) {
+	task, object := newResumedTask()
+	h := newHarness(t, task, object)
+	h.complete(core.OperationStart, core.Result{Status: core.StatusLost})
+
+	h.loseEveryCopy(object)
+	h.elapse(2 * second)
+
+	if reports := takeReports(h, (*pb.Report).GetRestoreWait); len(reports) < 2 || reports[0].Instance.Epoch != 2 {
+		t.Errorf("reports = %v, expected repeated ones of epoch 2", reports)
+	}
+}
+
+func TestCopyWithMostWorkPerByteBeginsAsSoonAsTransferEnds(t *testing.T) {
+	h := newHarness(t)
+	tasks := map[uint64]*pb.Task{}
+	for id, stateBytes := range []int64{20e6, 20e6, 10e6} {
+		task, object := newTask(uint64(id+1), 100*watt, hour), newObject(uint64(id+1), nil)
+		task.Spec.StateBytes, task.CheckpointInterval = stateBytes, 2*hour
+		task.Recovery = &pb.Recovery{LocalInterval: []int64{10 * second, hour, hour}[id], PartnerInterval: 10 * second}
+		object.Replicas[1].IsPartner, tasks[task.Id] = true, task
+		h.put(task, object)
+		h.complete(core.OperationStart, core.Result{})
+	}
+	h.waitForCapture()
+	h.capture(core.PurposePeriodic)
+	h.elapse(40 * second)
+	h.expectNoOperation(core.OperationCapture)
+
+	h.replicate("a")
+	tasks[1].Recovery.LocalInterval, tasks[1].Recovery.PartnerInterval = hour, hour
+	h.recordPoint(tasks[1])
+
+	if !slices.ContainsFunc(h.operations, func(operation *core.Operation) bool { return operation.ID == 3 }) ||
+		slices.ContainsFunc(h.operations, func(operation *core.Operation) bool { return operation.ID == 2 }) {
+		t.Errorf("operations = %+v, expected a capture of task 3 and none of task 2", h.operations)
 	}
 }

@@ -9,8 +9,9 @@ const (
 	// reportTimeout is how long a report may lack a result before it is sent again.
 	reportTimeout = 10_000
 	// The planner has firstProgressDelay to follow a change before a job reports its progress.
-	firstProgressDelay = 100
-	progressInterval   = 1_000
+	firstProgressDelay    = 100
+	progressInterval      = 1_000
+	restoreReportInterval = 500
 )
 
 // pendingReport is a checkpoint or exit report that awaits its result. A job has
@@ -116,6 +117,16 @@ func (c *Cell) reportReplicaFailure(objectID uint64, failedCell string) {
 	}})
 }
 
+// reportRestoreWait tells the planner, unless a fetch is admitted, that the instance lacks its resume point.
+func (c *Cell) reportRestoreWait(j *job) {
+	if isAnyFetching(c.findObject(j.id).getRecord(), []string{c.config.Name}) || !c.isDue(j, j.restoreReportAt) {
+		return
+	}
+	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_RestoreWait{RestoreWait: &ledgerpb.RestoreWaitReport{Instance: j.getInstance()}}})
+	j.restoreReportAt = c.now + restoreReportInterval
+	j.wakeBy(j.restoreReportAt)
+}
+
 // scheduleWorkWake makes the job due when its work ends, and reports its
 // progress if the reservation will end first. It follows the grant of power.
 func (c *Cell) scheduleWorkWake(j *job) {
@@ -166,4 +177,54 @@ func (c *Cell) needsProgressReport(j *job, remainingWork int64) bool {
 	shortfall := remainingWork - ledger.SumWork(j.task.Reservation, ledgerTime, Never)
 	overestimate := ledger.EstimateWorkDone(j.task, ledgerTime) - j.workDone
 	return shortfall > 0 && (overestimate >= shortfall || overestimate > j.task.Spec.Power*progressInterval)
+}
+
+const sensorReportInterval = 1_000
+
+// sensorStatus makes the cell's record show whether the cell has lost its sensor.
+type sensorStatus struct {
+	// isKnown is unset at the start of a process, when only the record has the status.
+	isKnown, isLost  bool
+	isRecordedAsLost bool
+	reportAt         int64
+}
+
+// SetSensorLost states whether the cell has been without readings for so long that its jobs should move.
+func (c *Cell) SetSensorLost(isLost bool) { c.sensor.isKnown, c.sensor.isLost = true, isLost }
+
+// reportSensorStatus reports a status that the record lacks, and returns when to do so again.
+func (c *Cell) reportSensorStatus() int64 {
+	s := &c.sensor
+	if !s.isKnown || s.isLost == s.isRecordedAsLost || !c.isSynchronized {
+		return Never
+	}
+	if c.now >= s.reportAt {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Sensor{Sensor: &ledgerpb.SensorReport{Lost: s.isLost}}})
+		s.reportAt = c.now + sensorReportInterval
+	}
+	return s.reportAt
+}
+
+const storageReportInterval = 1_000
+
+// unpackedStatus makes the cell's record show the storage of the unpacked inputs that jobs use.
+type unpackedStatus struct {
+	byteCount, recordedBytes int64
+	reportAt                 int64
+}
+
+// SetUnpackedBytes states the storage of the unpacked inputs that jobs use, which the planner must not reserve.
+func (c *Cell) SetUnpackedBytes(byteCount int64) { c.unpacked.byteCount = byteCount }
+
+// reportUnpackedBytes reports a size that the record lacks, and returns when to do so again.
+func (c *Cell) reportUnpackedBytes() int64 {
+	u := &c.unpacked
+	if u.byteCount == u.recordedBytes || !c.isSynchronized {
+		return Never
+	}
+	if c.now >= u.reportAt {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Storage{Storage: &ledgerpb.StorageReport{UnpackedBytes: u.byteCount}}})
+		u.reportAt = c.now + storageReportInterval
+	}
+	return u.reportAt
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path"
@@ -35,6 +36,13 @@ func markUnusable(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %w", ErrUnusable, err)
 }
 
+// unpackLimit bounds what is extracted from one archive.
+type unpackLimit struct {
+	maxBytes int64
+	// chargeBytes is called before each entry is written, and may refuse it.
+	chargeBytes func(byteCount int64) error
+}
+
 func computeUnpackedLimit(archiveBytes int64) int64 {
 	return maxExpansion*archiveBytes + minUnpackedBytes
 }
@@ -56,81 +64,127 @@ func openArchive(archivePath string) (io.ReadCloser, error) {
 }
 
 // unpackArchive extracts a tar file into a new directory.
-func unpackArchive(ctx context.Context, archivePath, directory string, maxBytes int64) error {
+func unpackArchive(ctx context.Context, archivePath, directory string, limit unpackLimit) error {
 	archive, err := openArchive(archivePath)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	return extractTar(ctx, bufio.NewReaderSize(archive, 1<<16), directory, maxBytes)
+	return extractTar(ctx, archive, directory, limit)
 }
 
-// extractTar writes nothing outside directory. Whatever the archive's owners and modes, a
-// job can read every file. Devices and pipes are omitted.
-func extractTar(ctx context.Context, stream io.Reader, directory string, maxBytes int64) error {
+// extractTar extracts one tar stream into a new directory.
+func extractTar(ctx context.Context, stream io.Reader, directory string, limit unpackLimit) error {
 	root, err := createRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	// Links come last: a hard link may precede its target, and no file is then written through a symlink.
-	var links []*tar.Header
-	archive, remainingBytes := tar.NewReader(stream), maxBytes
-	for entryCount := 1; ctx.Err() == nil; entryCount++ {
+	x := &extractor{root: root, limit: limit}
+	return x.readEntries(ctx, stream, x.extractEntry)
+}
+
+// extractor writes nothing outside root. Whatever the owners and modes of the entries,
+// a job can read every file. Devices and pipes are omitted.
+type extractor struct {
+	root  *os.Root
+	limit unpackLimit
+	// usedBytes and entryCount are the totals of all streams.
+	usedBytes  int64
+	entryCount int
+}
+
+// readEntries passes each entry of a tar stream to apply, in order and with a clean name.
+func (x *extractor) readEntries(ctx context.Context, stream io.Reader, apply func(header *tar.Header, content io.Reader) error) error {
+	stream = bufio.NewReaderSize(stream, 1<<16)
+	archive := tar.NewReader(stream)
+	for entryNumber := 1; ctx.Err() == nil; entryNumber++ {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return createLinks(root, links)
+			return verifyRemainder(io.LimitReader(stream, x.limit.maxBytes))
 		} else if err != nil {
-			return fmt.Errorf("read entry %d of the tar archive: %w", entryCount, err)
+			return fmt.Errorf("read entry %d of the tar archive: %w", entryNumber, err)
 		}
 		header.Name = cleanEntryName(header.Name)
-		cost := max(blockBytes, header.Size, int64(len(header.Name)+len(header.Linkname)))
-		if cost > remainingBytes || entryCount > maxEntryCount {
-			return fmt.Errorf("it unpacks to more than %d bytes or %d entries", maxBytes, maxEntryCount)
+		if err := x.chargeEntry(header); err != nil {
+			return err
 		}
-		remainingBytes -= cost
-		switch header.Typeflag {
-		case tar.TypeDir:
-			err = createDirectories(root, header.Name)
-		case tar.TypeReg, tar.TypeGNUSparse:
-			err = extractFile(root, header, archive)
-		case tar.TypeLink, tar.TypeSymlink:
-			links = append(links, header)
-			err = createDirectories(root, path.Dir(header.Name))
-		}
-		if err != nil {
+		if err := apply(header, archive); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
 }
 
+// verifyRemainder reads past the end of the archive, where a decompressor compares its checksum. Padding may follow that.
+func verifyRemainder(stream io.Reader) error {
+	if _, err := io.Copy(io.Discard, stream); !errors.Is(err, gzip.ErrHeader) {
+		return err
+	}
+	return nil
+}
+
+func (x *extractor) chargeEntry(header *tar.Header) error {
+	cost := max(blockBytes, header.Size, int64(len(header.Name)+len(header.Linkname)))
+	if cost > x.limit.maxBytes-x.usedBytes || x.entryCount == maxEntryCount {
+		return fmt.Errorf("it unpacks to more than %d bytes or %d entries", x.limit.maxBytes, maxEntryCount)
+	}
+	x.usedBytes += cost
+	x.entryCount++
+	return x.limit.chargeBytes(cost)
+}
+
 // cleanEntryName makes name relative. It keeps a leading "..", which os.Root refuses.
 func cleanEntryName(name string) string { return path.Clean(strings.TrimLeft(name, "/")) }
+
+// extractEntry replaces whatever has the entry's name, unless both are directories. It never
+// writes to an existing file, whose other hard links keep their content.
+func (x *extractor) extractEntry(header *tar.Header, content io.Reader) error {
+	if header.Typeflag == tar.TypeLink || header.Typeflag == tar.TypeSymlink {
+		if err := createDirectories(x.root, path.Dir(header.Name)); err != nil {
+			return err
+		}
+	}
+	if err := x.createEntry(header, content); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := x.root.RemoveAll(header.Name); err != nil {
+		return err
+	}
+	return x.createEntry(header, content)
+}
+
+// createEntry returns [fs.ErrExist], without reading content, if something must be replaced.
+func (x *extractor) createEntry(header *tar.Header, content io.Reader) error {
+	switch header.Typeflag {
+	case tar.TypeDir:
+		if info, err := x.root.Lstat(header.Name); err == nil && !info.IsDir() {
+			return fs.ErrExist
+		}
+		return createDirectories(x.root, header.Name)
+	case tar.TypeReg, tar.TypeGNUSparse:
+		return extractFile(x.root, header, content)
+	case tar.TypeSymlink:
+		return x.root.Symlink(header.Linkname, header.Name)
+	case tar.TypeLink:
+		// GNU tar records a file that it is given twice as a link to itself.
+		if target := cleanEntryName(header.Linkname); target != header.Name {
+			return x.root.Link(target, header.Name)
+		}
+	}
+	return nil
+}
 
 func extractFile(root *os.Root, header *tar.Header, content io.Reader) error {
 	mode := os.FileMode(0o644)
 	if header.Mode&0o111 != 0 {
 		mode = 0o755
 	}
-	file, err := createFile(root, header.Name, os.O_TRUNC, mode)
+	file, err := createFile(root, header.Name, os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, content)
 	// Python, for one, trusts its bytecode only while the source keeps its time.
 	return errors.Join(err, file.Close(), root.Chtimes(header.Name, header.ModTime, header.ModTime))
-}
-
-func createLinks(root *os.Root, links []*tar.Header) error {
-	for _, link := range links {
-		create, target := root.Symlink, link.Linkname
-		if link.Typeflag == tar.TypeLink {
-			create, target = root.Link, cleanEntryName(target)
-		}
-		if err := create(target, link.Name); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
@@ -25,15 +26,27 @@ const (
 	blockBytes = 4096
 )
 
-// Cache holds immutable directories by key. It keeps an entry that no job uses only in
-// storage that the ledger has not reserved. Nothing in it is durable.
+// Budget is the storage of a cell. A task reserves the size of its inputs as they are stored, but not as they are unpacked.
+type Budget interface {
+	// GetUnreservedBytes returns the storage that the cell's schedule leaves unreserved.
+	GetUnreservedBytes() int64
+	// SetUnpackedBytes withholds byteCount from further reservations.
+	SetUnpackedBytes(byteCount int64)
+}
+
+// Cache holds immutable directories by key. It keeps an entry that is unpacked, or that no job
+// uses, only in storage that the ledger has not reserved. Nothing in it is durable.
 type Cache struct {
 	directory       string
-	getFreeBytes    func() int64
+	budget          Budget
 	mutex           sync.Mutex
 	entries         map[string]*entry
 	createdCount    int
 	isTrimScheduled bool
+	// unreservedBytes is the last value of budget.GetUnreservedBytes.
+	unreservedBytes int64
+	// unpackedBytes is the sum of byteCount over the unpacked entries in use.
+	unpackedBytes int64
 }
 
 type entry struct {
@@ -45,6 +58,7 @@ type entry struct {
 	releasedAt time.Time
 	byteCount  int64
 	isComplete bool
+	isUnpacked bool
 	// filled is not nil during an attempt to fill the entry, whose end closes it.
 	filled chan struct{}
 	// dependsOnPeer is set while that attempt waits for another cell's cache.
@@ -52,9 +66,8 @@ type entry struct {
 }
 
 // NewCache returns an empty cache in directory, which it creates when needed.
-// getFreeBytes returns the storage that the cell's schedule leaves unreserved.
-func NewCache(directory string, getFreeBytes func() int64) *Cache {
-	return &Cache{directory: directory, getFreeBytes: getFreeBytes, entries: map[string]*entry{}}
+func NewCache(directory string, budget Budget) *Cache {
+	return &Cache{directory: directory, budget: budget, entries: map[string]*entry{}}
 }
 
 // acquire returns the complete entry of key, which the caller must release. One caller at
@@ -68,7 +81,7 @@ func (c *Cache) acquire(ctx context.Context, key string, fill func(*entry) error
 		e = &entry{cache: c, directory: filepath.Join(c.directory, fmt.Sprint(c.createdCount))}
 		c.entries[key] = e
 	}
-	e.userCount++
+	e.updateUse(e.userCount+1, e.byteCount)
 	var err error
 	for err == nil && !e.isComplete {
 		if e.filled == nil {
@@ -97,7 +110,8 @@ func (e *entry) runFill(fill func(*entry) error) error {
 	e.cache.mutex.Lock()
 	close(e.filled)
 	e.filled = nil
-	e.byteCount, e.isComplete = byteCount, err == nil
+	e.updateUse(e.userCount, byteCount)
+	e.isComplete = err == nil
 	return err
 }
 
@@ -114,6 +128,40 @@ func (e *entry) awaitFill(ctx context.Context) error {
 	}
 }
 
+// updateUse sets the entry's userCount and byteCount. It requires the cache's mutex.
+func (e *entry) updateUse(userCount int, byteCount int64) {
+	if e.isUnpacked {
+		e.cache.unpackedBytes += int64(min(userCount, 1))*byteCount - int64(min(e.userCount, 1))*e.byteCount
+		e.cache.scheduleTrim()
+	}
+	e.userCount, e.byteCount = userCount, byteCount
+}
+
+// beginUnpacking empties an entry that is being filled. Its content must then be paid for with chargeBytes.
+func (e *entry) beginUnpacking() error {
+	c := e.cache
+	unreservedBytes := c.budget.GetUnreservedBytes()
+	err := filetree.Remove(e.directory)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unreservedBytes = unreservedBytes
+	e.updateUse(e.userCount, 0)
+	e.isUnpacked = true
+	return err
+}
+
+// chargeBytes takes byteCount of the unreserved storage for the entry, or returns ENOSPC.
+func (e *entry) chargeBytes(byteCount int64) error {
+	c := e.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unpackedBytes+byteCount > c.unreservedBytes {
+		return fmt.Errorf("unpacked inputs need more than the %d bytes of the cell's storage that are not reserved: %w", c.unreservedBytes, syscall.ENOSPC)
+	}
+	e.updateUse(e.userCount, e.byteCount+byteCount)
+	return nil
+}
+
 func (e *entry) setDependsOnPeer(dependsOnPeer bool) {
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
@@ -124,11 +172,12 @@ func (e *entry) setDependsOnPeer(dependsOnPeer bool) {
 // completes it. It does not wait for an attempt that depends on a peer, so no waits form a cycle.
 func (c *Cache) acquireForPeer(ctx context.Context, key string) (e *entry, isKnown bool) {
 	c.mutex.Lock()
-	if e = c.entries[key]; e == nil {
+	e = c.entries[key]
+	if e == nil {
 		c.mutex.Unlock()
 		return nil, false
 	}
-	e.userCount++
+	e.updateUse(e.userCount+1, e.byteCount)
 	if e.filled != nil && !e.dependsOnPeer {
 		_ = e.awaitFill(ctx) // isComplete tells the outcome.
 	}
@@ -145,7 +194,7 @@ func (e *entry) release() {
 	c := e.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	e.userCount--
+	e.updateUse(e.userCount-1, e.byteCount)
 	e.releasedAt = time.Now()
 	c.scheduleTrim()
 }
@@ -158,11 +207,14 @@ func (c *Cache) scheduleTrim() {
 	}
 }
 
-// trim evicts the unused entries that have expired or no longer fit, the least recently used first.
+// trim publishes unpackedBytes, and evicts the unused entries that have expired or no longer fit, the least recently used first.
 func (c *Cache) trim() {
-	freeBytes := c.getFreeBytes()
+	unreservedBytes := c.budget.GetUnreservedBytes()
 	var evicted []*entry
 	c.mutex.Lock()
+	c.unreservedBytes = unreservedBytes
+	unpackedBytes := c.unpackedBytes
+	freeBytes := unreservedBytes - unpackedBytes
 	newestFirst := slices.SortedFunc(maps.Keys(c.entries), func(a, b string) int { return c.entries[b].releasedAt.Compare(c.entries[a].releasedAt) })
 	for _, key := range newestFirst {
 		switch e := c.entries[key]; {
@@ -177,6 +229,7 @@ func (c *Cache) trim() {
 	c.isTrimScheduled = false
 	c.scheduleTrim()
 	c.mutex.Unlock()
+	c.budget.SetUnpackedBytes(unpackedBytes)
 	for _, e := range evicted {
 		_ = filetree.Remove(e.directory) // The agent's next start removes what is left.
 	}

@@ -1,18 +1,56 @@
 package inputs
 
 import (
+	"archive/tar"
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
+type testBudget struct {
+	unreservedBytes int64
+	unpackedBytes   atomic.Int64
+}
+
+func (b *testBudget) GetUnreservedBytes() int64 { return b.unreservedBytes }
+
+func (b *testBudget) SetUnpackedBytes(byteCount int64) { b.unpackedBytes.Store(byteCount) }
+
+func TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed(t *testing.T) {
+	const fileBytes = 1 << 20
+	budget := &testBudget{unreservedBytes: fileBytes * 3 / 2}
+	cache, archive := NewCache(t.TempDir(), budget), buildTar(tar.Header{Name: "file", Size: fileBytes})
+	unpack := func(key string) (*entry, error) {
+		return cache.acquire(t.Context(), key, func(e *entry) error {
+			require.NoError(t, e.beginUnpacking())
+			return markUnusable(t.Context(), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
+		})
+	}
+	first, shared := require.Value(unpack("first")), require.Value(unpack("first"))
+	if _, err := unpack("second"); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrUnusable) {
+		t.Errorf("error = %v, expected ENOSPC, which is no fault of the input", err)
+	}
+	first.release()
+	require.WaitUntil(t, "one entry is charged", func() bool { return budget.unpackedBytes.Load()/fileBytes == 1 })
+
+	shared.release()
+	require.WaitUntil(t, "nothing is charged", func() bool { return budget.unpackedBytes.Load() == 0 })
+	require.Value(unpack("second"))
+	require.WaitUntil(t, "the unused entry yields its storage", func() bool {
+		_, err := os.Stat(first.directory)
+		return err != nil
+	})
+}
+
 func TestConcurrentJobsShareOneFillAndRepeatAFailedOne(t *testing.T) {
-	cache := NewCache(t.TempDir(), func() int64 { return 0 })
+	cache := NewCache(t.TempDir(), &testBudget{})
 	var fillCount, failureCount atomic.Int64
 	var jobs sync.WaitGroup
 	for range 20 {
@@ -35,7 +73,7 @@ func TestConcurrentJobsShareOneFillAndRepeatAFailedOne(t *testing.T) {
 
 func TestOnlyUnusedEntriesYieldToReservationsTheOldestFirst(t *testing.T) {
 	const entryBytes = 1 << 20
-	cache := NewCache(t.TempDir(), func() int64 { return entryBytes * 3 / 2 })
+	cache := NewCache(t.TempDir(), &testBudget{unreservedBytes: entryBytes * 3 / 2})
 	directories := map[string]string{}
 	for _, key := range []string{"used", "old", "new"} {
 		e := require.Value(cache.acquire(t.Context(), key, func(e *entry) error {
@@ -56,7 +94,7 @@ func TestOnlyUnusedEntriesYieldToReservationsTheOldestFirst(t *testing.T) {
 }
 
 func TestPeerDoesNotWaitForAFillThatWaitsForAPeer(t *testing.T) {
-	cache := NewCache(t.TempDir(), func() int64 { return 0 })
+	cache := NewCache(t.TempDir(), &testBudget{})
 	require.Value(cache.acquire(t.Context(), "key", func(e *entry) error {
 		e.setDependsOnPeer(true)
 		if _, _, err := cache.OpenForPeer(t.Context(), "key"); err == nil {

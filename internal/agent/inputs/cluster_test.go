@@ -1,7 +1,9 @@
 package inputs_test
 
 import (
+	"archive/tar"
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -75,7 +78,8 @@ func TestInputsOnARunningCluster(t *testing.T) {
 		sandboxtest.SkipIfUnavailable(t, errors.New(reason))
 	}
 	for name, test := range map[string]func(*testing.T){
-		"shared input": c.testSharedInput, "directory": c.testDirectory, "image": c.testImage, "secret": c.testSecret, "downloads and usage": c.testDownloadsAndUsage,
+		"shared input": c.testSharedInput, "directory": c.testDirectory, "image": c.testImage, "unpacked storage": c.testUnpackedStorage,
+		"secret": c.testSecret, "downloads and usage": c.testDownloadsAndUsage,
 	} {
 		t.Run(name, test)
 	}
@@ -145,6 +149,26 @@ func (c testCluster) testImage(t *testing.T) {
 	if task := c.runTask(t, "image", spec, "yes spec\nls\nsh\n"); task.Spec.Image != "image" || len(task.Spec.Inputs) > 0 {
 		t.Errorf("spec = %v, expected the image and no input", task.Spec)
 	}
+}
+
+func (c testCluster) testUnpackedStorage(t *testing.T) {
+	const unpackedBytes, cellName = 32 << 20, "p3-c2"
+	var archive bytes.Buffer
+	compressor := gzip.NewWriter(&archive)
+	require.NoError(t, tar.NewWriter(compressor).AddFS(fstest.MapFS{"zeros": {Data: make([]byte, unpackedBytes)}}))
+	require.NoError(t, compressor.Close())
+	require.Value(c.Tenant.UploadArchive(t.Context(), "", "zeros", bytes.NewReader(archive.Bytes()), int64(archive.Len()), nil))
+	getCell := func() *umbrav1.Cell {
+		return require.Value(c.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: cellName})).Cell
+	}
+	initialBytes := getCell().ReservedStorageBytes
+	spec := newSpec("sleep 60", "zeros")
+	spec.Cells, spec.StateBytes, spec.CheckpointMode = []string{cellName}, 1, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	require.Value(c.Tenant.Submit(t.Context(), "unpacked", spec))
+	require.WaitUntil(t, "the cell counts the unpacked input", func() bool { return getCell().ReservedStorageBytes >= initialBytes+unpackedBytes })
+
+	require.Value(c.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "unpacked"}))
+	require.WaitUntil(t, "the cell no longer counts it", func() bool { return getCell().ReservedStorageBytes < initialBytes+unpackedBytes })
 }
 
 func (c testCluster) testSecret(t *testing.T) {

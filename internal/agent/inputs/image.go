@@ -13,7 +13,6 @@ import (
 
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
-	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/partial"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
@@ -32,10 +31,10 @@ var cellPlatform = oci.Platform{OS: "linux", Architecture: runtime.GOARCH}
 
 // unpackImage flattens the layers of an image into directory. The archive holds an
 // OCI image layout, or is the output of docker save.
-func unpackImage(ctx context.Context, archivePath, directory string, maxBytes int64) (err error) {
+func unpackImage(ctx context.Context, archivePath, directory string, limit unpackLimit) (err error) {
 	archiveDirectory := filepath.Join(directory, imageArchiveName)
 	defer func() { err = errors.Join(err, filetree.Remove(archiveDirectory)) }()
-	if err := unpackArchive(ctx, archivePath, archiveDirectory, maxBytes); err != nil {
+	if err := unpackArchive(ctx, archivePath, archiveDirectory, limit); err != nil {
 		return err
 	}
 	image, err := openImage(archivePath, archiveDirectory)
@@ -49,13 +48,7 @@ func unpackImage(ctx context.Context, archivePath, directory string, maxBytes in
 	if platform := config.Platform(); platform != nil && !platform.Satisfies(cellPlatform) {
 		return fmt.Errorf("the image is for %s, and the cell is %s", platform, cellPlatform)
 	}
-	files := mutate.Extract(image)
-	defer files.Close()
-	if err := extractTar(ctx, files, filepath.Join(directory, imageRootName), maxBytes); err != nil {
-		return err
-	}
-	// A layer's error follows the end of the archive.
-	if _, err := io.Copy(io.Discard, files); err != nil {
+	if err := applyLayers(ctx, image, filepath.Join(directory, imageRootName), limit); err != nil {
 		return err
 	}
 	environment, _ := json.Marshal(config.Config.Env) // Strings always encode.

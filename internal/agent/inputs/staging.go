@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -119,14 +118,15 @@ func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledger
 			return err
 		}
 		defer archive.release()
-		if err := filetree.Remove(e.directory); err != nil {
+		if err := e.beginUnpacking(); err != nil {
 			return err
 		}
-		archivePath, maxBytes := filepath.Join(archive.directory, source.Path), computeUnpackedLimit(input.SizeBytes)
+		archivePath := filepath.Join(archive.directory, source.Path)
+		limit := unpackLimit{computeUnpackedLimit(input.SizeBytes), e.chargeBytes}
 		if isImage(input) {
-			return markUnusable(ctx, unpackImage(ctx, archivePath, e.directory, maxBytes))
+			return markUnusable(ctx, unpackImage(ctx, archivePath, e.directory, limit))
 		}
-		return markUnusable(ctx, unpackArchive(ctx, archivePath, filepath.Join(e.directory, unpackedName), maxBytes))
+		return markUnusable(ctx, unpackArchive(ctx, archivePath, filepath.Join(e.directory, unpackedName), limit))
 	})
 	return e, unpackedName, err
 }

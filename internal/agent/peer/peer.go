@@ -13,6 +13,8 @@ import (
 	"math"
 	"net"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
@@ -87,4 +89,13 @@ func readPreface(reader io.Reader) (Route, error) {
 	names := make([]byte, int(header[1])+int(header[2]))
 	_, err := io.ReadFull(reader, names)
 	return Route{SourceCell: string(names[:header[1]]), TargetCell: string(names[header[1]:])}, err
+}
+
+// RelayPriority ranks a transfer that a server relays for a client with the repairs on a cell's link.
+var RelayPriority = ComputePriority(core.PurposeFetch, 0)
+
+// ComputePriority orders transfers by purpose, and then by move attempt.
+func ComputePriority(purpose core.Purpose, moveAttempt uint64) checkpoint.Priority {
+	const attemptBits = 56
+	return checkpoint.Priority(uint64(purpose)<<attemptBits | moveAttempt&(1<<attemptBits-1))
 }

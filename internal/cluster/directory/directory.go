@@ -18,6 +18,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/seal"
 )
 
 const (
@@ -196,4 +197,58 @@ func (d Directory) IssueBundle(identity pki.Identity, hosts []string) (pki.Bundl
 func GenerateAuthority() (*directorypb.Authority, error) {
 	certificatePEM, keyPEM, err := pki.GenerateAuthority()
 	return &directorypb.Authority{CertificatePem: string(certificatePEM), KeyPem: string(keyPEM)}, err
+}
+
+// releasedFormatVersion is the version of a cluster that may have a server of release 0.1.0.
+const releasedFormatVersion = 1
+
+// IsUpgraded reports whether every server knows the records and formats that followed release 0.1.0.
+// It stays true, because a server of that release refuses such a directory.
+func (d Directory) IsUpgraded() bool { return d.FormatVersion > releasedFormatVersion }
+
+// Upgrade raises a directory that is being edited to FormatVersion.
+func (d Directory) Upgrade() {
+	if !d.IsUpgraded() {
+		d.FormatVersion, d.SealingKeys = FormatVersion, [][]byte{seal.GenerateKey()}
+	}
+}
+
+func (d Directory) validateSealingKeys() error {
+	if d.IsUpgraded() != (len(d.SealingKeys) > 0) {
+		return fmt.Errorf("format_version is %d with %d sealing_keys, expected keys from version %d on", d.FormatVersion, len(d.SealingKeys), FormatVersion)
+	}
+	for index, key := range d.SealingKeys {
+		if len(key) != seal.KeyBytes {
+			return fmt.Errorf("sealing_keys[%d] has %d bytes, expected %d", index, len(key), seal.KeyBytes)
+		}
+	}
+	return nil
+}
+
+// View is a revision of the directory with the tables that routing derives from it. It is immutable.
+type View struct {
+	Directory
+	// ShardCount is the number of shards that are ready.
+	ShardCount uint32
+	// PopulatedShards lists the shards that have a platform.
+	PopulatedShards []uint32
+	// StorageShards lists those that can keep copies on two platforms, or all of them if none can.
+	StorageShards []uint32
+}
+
+// NewView derives the tables of source.
+func NewView(source Directory) *View {
+	derived := &View{Directory: source, ShardCount: source.CountReadyShards()}
+	for shard, platformCount := range source.CountPlatforms() {
+		if platformCount > 0 {
+			derived.PopulatedShards = append(derived.PopulatedShards, uint32(shard))
+		}
+		if platformCount > 1 {
+			derived.StorageShards = append(derived.StorageShards, uint32(shard))
+		}
+	}
+	if len(derived.StorageShards) == 0 {
+		derived.StorageShards = derived.PopulatedShards
+	}
+	return derived
 }

@@ -124,9 +124,6 @@ func (c *Credentials) Update(bundle Bundle) error {
 // WriteSecretFile atomically and durably replaces the file at path, with mode 0600.
 func WriteSecretFile(path string, data []byte) error { return durable.WriteFile(path, data, 0o600) }
 
-// Directory returns the directory that holds the credentials.
-func (c *Credentials) Directory() string { return c.directory }
-
 // Bundle returns the current bundle. Its slices must not be modified.
 func (c *Credentials) Bundle() Bundle { return c.current.Load().Bundle }
 

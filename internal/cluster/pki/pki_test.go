@@ -143,9 +143,9 @@ func TestInvalidUpdateKeepsStoredCredentials(t *testing.T) {
 	if credentials.Update(Bundle{CertificatePEM: bundle.CertificatePEM}) == nil {
 		t.Fatal("Update accepted a bundle without a key")
 	}
-	loaded, err := LoadCredentials(credentials.Directory())
+	loaded, err := LoadCredentials(credentials.directory)
 	require.NoError(t, err)
-	info, err := os.Stat(filepath.Join(credentials.Directory(), BundleFileName))
+	info, err := os.Stat(filepath.Join(credentials.directory, BundleFileName))
 	require.NoError(t, err)
 	if loaded.Bundle().KeyPEM != bundle.KeyPEM || info.Mode().Perm() != 0o600 {
 		t.Errorf("stored key changed, or its mode is %v, expected 0600", info.Mode().Perm())

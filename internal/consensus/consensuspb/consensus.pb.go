@@ -474,8 +474,12 @@ type Pong struct {
 	Candidate bool `protobuf:"varint,16,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// How long a majority has had the step of clock_step_nanoseconds, or 0 if the sender knows of no such majority.
 	ClockStepAgeNanoseconds int64 `protobuf:"varint,17,opt,name=clock_step_age_nanoseconds,json=clockStepAgeNanoseconds,proto3" json:"clock_step_age_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The sender has voted in term, and that vote waits for its disk.
+	VoteUnsynced bool `protobuf:"varint,18,opt,name=vote_unsynced,json=voteUnsynced,proto3" json:"vote_unsynced,omitempty"`
+	// The sender's server still loads its state, and so cannot be a ready leader.
+	Loading       bool `protobuf:"varint,19,opt,name=loading,proto3" json:"loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -627,6 +631,20 @@ func (x *Pong) GetClockStepAgeNanoseconds() int64 {
 	return 0
 }
 
+func (x *Pong) GetVoteUnsynced() bool {
+	if x != nil {
+		return x.VoteUnsynced
+	}
+	return false
+}
+
+func (x *Pong) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
 // StepDown says that the sender no longer leads the term.
 type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +778,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xab\x05\n" +
+	"membership\"\xea\x05\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -784,7 +802,9 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\x124\n" +
 	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\x12\x1c\n" +
 	"\tcandidate\x18\x10 \x01(\bR\tcandidate\x12;\n" +
-	"\x1aclock_step_age_nanoseconds\x18\x11 \x01(\x03R\x17clockStepAgeNanoseconds\"\x1e\n" +
+	"\x1aclock_step_age_nanoseconds\x18\x11 \x01(\x03R\x17clockStepAgeNanoseconds\x12#\n" +
+	"\rvote_unsynced\x18\x12 \x01(\bR\fvoteUnsynced\x12\x18\n" +
+	"\aloading\x18\x13 \x01(\bR\aloading\"\x1e\n" +
 	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +

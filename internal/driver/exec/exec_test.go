@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,9 +159,16 @@ type testJob struct {
 	// onCheckpoint, if set, is called during the pause of each requested checkpoint.
 	onCheckpoint            func()
 	allowsInconsistentCalls atomic.Bool
+	updatedSpec             atomic.Pointer[ledgerpb.Spec]
 }
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
+
+func (j *testJob) GetTask() *ledgerpb.Task {
+	return ledger.ReplaceSpec(j.Task, cmp.Or(j.updatedSpec.Load(), j.Task.Spec))
+}
+
+func (*testJob) GetLedgerTime() int64 { return time.Now().UnixMilli() }
 
 func (j *testJob) GetLeaseExpiry() time.Time {
 	return time.Now().Add(time.Minute)
@@ -514,7 +522,7 @@ func TestLegacyJobThatCallsAfterAnArbitraryResumeStartsAgain(t *testing.T) {
 	for _, expected := range []bool{true, false} {
 		points, err := loadConsistentPoints(job)
 		require.NoError(t, err)
-		points.applyShare = func(float64) {}
+		points.applyShare = func(float64, bool) {}
 		if mustRestart, err := points.beginRequest(); err != nil || mustRestart != expected || !points.isExplicit {
 			t.Errorf("mustRestart = %t, isExplicit = %t, error = %v, expected %t and true", mustRestart, points.isExplicit, err, expected)
 		}

@@ -14,7 +14,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
@@ -30,11 +32,13 @@ import (
 const (
 	mailboxDirectoryName = "mailbox"
 	pagesDirectoryName   = "pages"
+	restoreDirectoryName = "restore"
 	manifestFileName     = "manifest.json"
 	imageFormatVersion   = 1
 	// A job whose memory has grown by less than minGrowthBytes has its new pages written during its pause.
-	minGrowthBytes  = 128 << 20
-	pageBufferBytes = 1 << 20
+	minGrowthBytes      = 128 << 20
+	pageBufferBytes     = 1 << 20
+	minLargeExtentBytes = 16 << 20
 )
 
 // errImageRejected marks an image that this host cannot restore.
@@ -50,6 +54,10 @@ type imageManifest struct {
 	SystemFiles map[string]uint64 `json:"system_files"`
 	// IsOptional is ledgerpb.Image.IsOptional.
 	IsOptional bool `json:"is_optional"`
+	// MemoryExtents only makes a restore quicker. See sandbox.Engine.
+	MemoryExtents []sandbox.Extent `json:"memory_extents,omitempty"`
+	// MaxWallTime is the latest time, in Unix milliseconds, that the wall clock has shown the job on any cell.
+	MaxWallTime int64 `json:"max_wall_time"`
 }
 
 // image is the directory driver.ImageDirectoryName of one instance.
@@ -61,7 +69,8 @@ type image struct {
 	// memoryBytes is the size of the job's memory at the last call of storeRunningPages.
 	memoryBytes int64
 	// isRestored is set if the instance began with an image.
-	isRestored bool
+	isRestored  bool
+	maxWallTime atomic.Int64
 }
 
 // locateWorkingDirectory returns the job's working directory within the state tree of process mode.
@@ -77,15 +86,19 @@ func readManifest(stateDirectory string) (manifest imageManifest, err error) {
 	return manifest, json.Unmarshal(content, &manifest)
 }
 
-// removeImage leaves only the working directory in a state tree.
-func removeImage(stateDirectory string) error {
-	return errors.Join(filetree.Remove(filepath.Join(stateDirectory, driver.ImageDirectoryName)), filetree.Remove(filepath.Join(stateDirectory, mailboxDirectoryName)))
+// removeImage leaves only the working directory in a state tree, and removes what PrepareStart has unpacked.
+func removeImage(stateDirectory, scratchDirectory string) error {
+	return errors.Join(
+		filetree.Remove(filepath.Join(stateDirectory, driver.ImageDirectoryName)),
+		filetree.Remove(filepath.Join(stateDirectory, mailboxDirectoryName)),
+		filetree.Remove(filepath.Join(scratchDirectory, restoreDirectoryName)))
 }
 
 // openImage makes spec continue from the image in stateDirectory, or start its command if there is none.
 func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbox.Spec) (*image, error) {
 	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
 	i := &image{directory: directory, maxBytes: 2 * (spec.MemoryBytes + ledger.ImageOverheadBytes)}
+	i.forgetPages()
 	spec.StateDirectory = locateWorkingDirectory(stateDirectory)
 	spec.Engine = &sandbox.Engine{
 		Path: e.path, MailboxDirectory: filepath.Join(stateDirectory, mailboxDirectoryName), MaxBodyBytes: computeOutputQuota(spec.StorageBytes),
@@ -93,49 +106,56 @@ func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbo
 	_, err := os.Stat(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		i.manifest = imageManifest{FormatVersion: imageFormatVersion, EngineVersion: e.Version, Executable: e.Executables[0]}
-		i.forgetPages()
-		err = removeImage(stateDirectory)
+		err = removeImage(stateDirectory, scratchDirectory)
 	} else {
 		i.isRestored = true
-		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, "restore")
-		err = e.unpackImage(i, spec.Engine.ImageDirectory)
+		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, restoreDirectoryName)
+		i.manifest, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory)
+		spec.Engine.MemoryExtents = i.manifest.MemoryExtents
 	}
+	i.maxWallTime.Store(i.manifest.MaxWallTime)
 	spec.Executable = e.getExecutablePath(i.manifest.Executable)
 	return i, errors.Join(err, os.MkdirAll(spec.StateDirectory, 0o700), os.MkdirAll(spec.Engine.MailboxDirectory, 0o700))
+}
+
+// observeWallClock updates and returns the next manifest's MaxWallTime.
+func (i *image) observeWallClock() int64 {
+	previous := i.maxWallTime.Load()
+	i.maxWallTime.CompareAndSwap(previous, max(previous, time.Now().UnixMilli())) // fails only if another call has just done so
+	return i.maxWallTime.Load()
 }
 
 func (i *image) forgetPages() {
 	i.pages = pagestore.New(filepath.Join(i.directory, pagesDirectoryName))
 }
 
-// unpackImage writes the files that the engine restores from to targetDirectory.
-func (e *engine) unpackImage(i *image, targetDirectory string) (err error) {
+// unpackImage writes the files that the engine restores from to targetDirectory. It is quicker if that holds an earlier image.
+func (e *engine) unpackImage(stateDirectory, targetDirectory string) (manifest imageManifest, err error) {
 	defer func() {
 		if err != nil && !driver.IsExhaustion(err) {
 			err = fmt.Errorf("%w: %w", errImageRejected, err)
 		}
 	}()
-	i.manifest, err = readManifest(filepath.Dir(i.directory))
+	manifest, err = readManifest(stateDirectory)
 	if err != nil {
-		return err
+		return manifest, err
 	}
-	if err := e.checkManifest(i.manifest); err != nil {
-		return err
+	if err := errors.Join(e.checkManifest(manifest), os.MkdirAll(targetDirectory, 0o700)); err != nil {
+		return manifest, err
 	}
-	if err := errors.Join(os.RemoveAll(targetDirectory), os.MkdirAll(targetDirectory, 0o700)); err != nil {
-		return err
-	}
+	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
 	for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName} {
-		if err := os.Link(filepath.Join(i.directory, name), filepath.Join(targetDirectory, name)); err != nil {
-			return err
+		os.Remove(filepath.Join(targetDirectory, name))
+		if err := os.Link(filepath.Join(directory, name), filepath.Join(targetDirectory, name)); err != nil {
+			return manifest, err
 		}
 	}
-	pages, err := os.Create(filepath.Join(targetDirectory, gvisor.PageFileName))
+	pages, err := os.OpenFile(filepath.Join(targetDirectory, gvisor.PageFileName), os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
-		return err
+		return manifest, err
 	}
-	i.pages, err = pagestore.Open(filepath.Join(i.directory, pagesDirectoryName), pages)
-	return errors.Join(err, pages.Close())
+	err = pagestore.Assemble(filepath.Join(directory, pagesDirectoryName), pages)
+	return manifest, errors.Join(err, pages.Close())
 }
 
 func (e *engine) checkManifest(manifest imageManifest) error {
@@ -160,25 +180,21 @@ func (e *engine) checkManifest(manifest imageManifest) error {
 // storeRunningPages stores the memory of a running job, if it has grown much. That is no image, but the next
 // save finds most of its pages stored, and so does not wait for the disk. A failure only makes that save slower.
 func (i *image) storeRunningPages(running *sandbox.Sandbox) {
-	memory, err := running.OpenMemory()
+	_ = i.pages.LoadKeys()
+	memory, extents, err := running.OpenMemory()
 	if err != nil {
 		return
 	}
 	defer memory.Close()
-	var extents []io.Reader
+	var readers []io.Reader
 	previousBytes := i.memoryBytes
 	i.memoryBytes = 0
-	for end := int64(0); ; {
-		start, startErr := memory.Seek(end, unix.SEEK_DATA)
-		end, err = memory.Seek(start, unix.SEEK_HOLE)
-		if startErr != nil || err != nil {
-			break
-		}
-		extents = append(extents, io.NewSectionReader(memory, start, end-start))
-		i.memoryBytes += end - start
+	for _, extent := range extents {
+		readers = append(readers, io.NewSectionReader(memory, extent.Offset, extent.Size))
+		i.memoryBytes += extent.Size
 	}
 	if i.memoryBytes >= previousBytes+minGrowthBytes {
-		_ = i.pages.Update(io.MultiReader(extents...), i.maxBytes)
+		_ = i.pages.Update(io.MultiReader(readers...), i.maxBytes)
 	}
 }
 
@@ -190,8 +206,10 @@ func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bo
 	if err := i.saveEngineFiles(ctx, paused); err != nil {
 		return err
 	}
+	i.manifest.MemoryExtents = listLargeExtents(paused)
 	links, err := paused.ListSystemFiles()
 	i.manifest.SystemFiles, i.manifest.IsOptional = map[string]uint64{}, isOptional
+	i.manifest.MaxWallTime = i.observeWallClock()
 	for path, link := range links {
 		digest, digestErr := getFileDigest(link)
 		i.manifest.SystemFiles[path], err = digest, cmp.Or(err, digestErr)
@@ -201,6 +219,16 @@ func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bo
 		return err
 	}
 	return os.WriteFile(filepath.Join(i.directory, manifestFileName), content, 0o600)
+}
+
+// listLargeExtents returns the ranges of the job's memory that the engine would restore with too few threads.
+func listLargeExtents(paused *sandbox.Sandbox) []sandbox.Extent {
+	memory, extents, err := paused.OpenMemory()
+	if err != nil {
+		return nil
+	}
+	defer memory.Close()
+	return slices.DeleteFunc(extents, func(extent sandbox.Extent) bool { return extent.Size < minLargeExtentBytes })
 }
 
 // saveEngineFiles streams the pages through a socket, so that only those that have changed reach the disk.

@@ -49,8 +49,6 @@ type instance struct {
 	// isSignalled is set once the job has got its stop signal. It may then exit
 	// with any exit status, so the instance no longer decides the task's outcome.
 	isSignalled atomic.Bool
-	// hasRecoveryPoints tells whether the job took recovery points as of its last capture.
-	hasRecoveryPoints atomic.Bool
 	// forcedExit is the exit of a job that the driver has killed, or nil.
 	forcedExit atomic.Pointer[driver.Exit]
 
@@ -142,11 +140,15 @@ func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err err
 	return nil
 }
 
-func (i *instance) applyShare(share float64) {
+func (i *instance) applyShare(share float64, isHeld bool) {
+	i.sandbox.SetHeld(isHeld)
+	i.sandbox.SetShare(share)
+	if isHeld {
+		share = 0
+	}
 	if i.process != nil {
 		i.process.recordShare(share)
 	}
-	i.sandbox.SetShare(share)
 }
 
 // releaseResources waits for the last writes to the result directory.
@@ -216,16 +218,11 @@ func (i *instance) killWithExit(exit driver.Exit) {
 // The result of an attempt is kept only if it is the last. A job with recovery points leaves its logs on its
 // cell instead, since acknowledging its last point would replace the checkpoint to which it can fall back.
 func (i *instance) saveLogsForRetry() {
-	if task := i.job.Task; task.FailedAttempts+1 < task.Spec.MaxAttempts && !i.hasRecoveryPoints.Load() && len(ledger.GetPoints(task)) == 0 {
+	if task := i.job.Host.GetTask(); task.FailedAttempts+1 < task.Spec.MaxAttempts && task.Recovery.GetLocalInterval() == 0 && len(ledger.GetPoints(task)) == 0 {
 		ctx, cancel := context.WithTimeout(i.ctx, logSaveTimeout)
 		defer cancel()
 		_ = i.job.Host.RequestCheckpoint(ctx) // the exit matters more than its logs
 	}
-}
-
-// SetRecord implements [driver.RecordFollower].
-func (i *instance) SetRecord(task *ledgerpb.Task) {
-	i.hasRecoveryPoints.Store(task.Recovery.GetLocalInterval() > 0 || len(ledger.GetPoints(task)) > 0)
 }
 
 func (i *instance) SetPowerShare(share float64) { i.points.setShare(share) }
@@ -236,7 +233,7 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 		return nil, err
 	}
 	if i.process != nil {
-		i.points.recordImage(i.saveImage(ctx))
+		i.points.wasConsistent.Store(i.saveImage(ctx)) // Any state with an image is consistent.
 	} else {
 		i.points.recordPause(i.hasFailed())
 	}
@@ -266,11 +263,11 @@ func (i *instance) SendStopSignal() {
 
 // IsStateConsistent implements [driver.Cooperating].
 func (i *instance) IsStateConsistent() bool {
-	return i.points.isConsistent() && i.forcedExit.Load() == nil
+	return i.points.wasConsistent.Load() && i.forcedExit.Load() == nil
 }
 
 // MustRestart implements [driver.Cooperating].
-func (i *instance) MustRestart() bool { return i.points.mustRestart() }
+func (i *instance) MustRestart() bool { return i.points.wasRestarting.Load() }
 
 // commitCheckpoint commits the state and the spooled outputs. Once they are
 // staged it no longer depends on the caller, whose ctx bounds only the wait before.

@@ -265,7 +265,7 @@ func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, pa
 	var firstSkipped error
 	visit := func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			err = s.spoolFile(ctx, root, name)
+			err = s.spoolFile(ctx, stateView{root}, name)
 		}
 		if driver.IsExhaustion(err) || errors.Is(err, errOutputLimit) || ctx.Err() != nil {
 			return cmp.Or(err, context.Cause(ctx))
@@ -274,22 +274,22 @@ func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, pa
 		return nil
 	}
 	for _, declared := range paths {
-		if err := fs.WalkDir(root.FS(), path.Clean(declared), visit); err != nil {
+		if err := fs.WalkDir(stateView{root}, path.Clean(declared), visit); err != nil {
 			return err
 		}
 	}
 	return firstSkipped
 }
 
-func (s *outputSet) spoolFile(ctx context.Context, root *os.Root, name string) error {
-	info, err := root.Stat(name)
+func (s *outputSet) spoolFile(ctx context.Context, state stateView, name string) error {
+	info, err := state.Stat(name)
 	if err != nil {
 		return err
 	}
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%q is not a regular file", name)
 	}
-	file, err := root.Open(name)
+	file, err := state.Open(name)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package exec
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -21,15 +22,15 @@ type consistentPoints struct {
 	// if the instance has also resumed. See inferLegacyMode.
 	legacyMarkerPath string
 	hasImplicitState bool
-	// applyShare passes a power share to the sandbox.
-	applyShare func(share float64)
+	// applyShare passes a power share to the sandbox, and whether a request holds the job.
+	applyShare func(share float64, isHeld bool)
 
 	mutex        sync.Mutex
 	isExplicit   bool
 	requestCount int
 	share        float64
-	// These are as of the last pause.
-	wasConsistent, wasRestarting bool
+	// These tell whether the last pause found a state to resume from, or the job starting again.
+	wasConsistent, wasRestarting atomic.Bool
 }
 
 func loadConsistentPoints(job driver.Job) (*consistentPoints, error) {
@@ -65,13 +66,7 @@ func (p *consistentPoints) isInRequest() bool {
 	return p.requestCount > 0
 }
 
-func (p *consistentPoints) updateShare() {
-	if p.isExplicit && p.requestCount > 0 {
-		p.applyShare(0)
-	} else {
-		p.applyShare(p.share)
-	}
-}
+func (p *consistentPoints) updateShare() { p.applyShare(p.share, p.isExplicit && p.requestCount > 0) }
 
 // beginRequest begins a checkpoint request. It must not be called during a pause.
 func (p *consistentPoints) beginRequest() (mustRestart bool, err error) {
@@ -98,26 +93,7 @@ func (p *consistentPoints) endRequest() {
 func (p *consistentPoints) recordPause(hasFailed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wasRestarting = p.isExplicit && p.hasImplicitState
-	p.wasConsistent = !p.wasRestarting && (p.requestCount > 0 || !p.isExplicit && !hasFailed)
-}
-
-// recordImage replaces recordPause in process mode, where any state with an image is consistent.
-func (p *consistentPoints) recordImage(isSaved bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.wasConsistent = isSaved
-}
-
-func (p *consistentPoints) isConsistent() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.wasConsistent
-}
-
-// mustRestart reports whether the last pause found the job starting again.
-func (p *consistentPoints) mustRestart() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.wasRestarting
+	isRestarting := p.isExplicit && p.hasImplicitState
+	p.wasRestarting.Store(isRestarting)
+	p.wasConsistent.Store(!isRestarting && (p.requestCount > 0 || !p.isExplicit && !hasFailed))
 }

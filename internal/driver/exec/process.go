@@ -22,10 +22,6 @@ const (
 	// A save that the job's state prevents is tried maxSaveAttempts times, and the job runs for saveRetryDelay in between.
 	maxSaveAttempts = 3
 	saveRetryDelay  = 100 * time.Millisecond
-	// The engine slows a job if it takes one part in runTimeDivisor of its run time, and one in
-	// busyTimeDivisor of its CPU time and saves. Its timers alone take up to a quarter of the second.
-	runTimeDivisor  = 10
-	busyTimeDivisor = 3
 )
 
 // processMode is the part of an instance that runs under the engine.
@@ -62,7 +58,7 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 		if manifest, err := readManifest(job.StateDirectory); !manifest.IsOptional && !errors.Is(err, fs.ErrNotExist) {
 			return nil, errors.New("the job has left process mode, and its checkpoint needs its image")
 		}
-		return nil, errors.Join(removeImage(job.StateDirectory), os.MkdirAll(spec.StateDirectory, 0o700))
+		return nil, errors.Join(removeImage(job.StateDirectory, job.ScratchDirectory), os.MkdirAll(spec.StateDirectory, 0o700))
 	}
 	if d.engine == nil {
 		return nil, fmt.Errorf("%w: process mode is unavailable: %w", driver.ErrHostFault, d.engineErr)
@@ -84,6 +80,13 @@ func (p *processMode) recordShare(share float64) {
 	p.share, p.shareChangedAt = share, now
 }
 
+// PrepareStart implements [driver.Preparing].
+func (d *Driver) PrepareStart(job driver.Job) {
+	if d.engine != nil && ledger.GetPresentMode(job.Task) == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS {
+		_, _ = d.engine.unpackImage(job.StateDirectory, filepath.Join(job.ScratchDirectory, restoreDirectoryName)) // Start repeats it, and reports a failure.
+	}
+}
+
 // PrepareImage implements [driver.Imaging].
 func (i *instance) PrepareImage() {
 	if i.process != nil && i.sandbox.IsEngineRunning() {
@@ -103,7 +106,7 @@ func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
 		}
 		isOptional = p.isDefault && i.points.isInRequest()
 		err = p.image.save(ctx, i.sandbox, isOptional)
-		if err == nil || attempt == maxSaveAttempts || driver.IsExhaustion(err) || i.points.isInRequest() || i.runBriefly(ctx) != nil {
+		if err == nil || attempt == maxSaveAttempts || driver.IsExhaustion(err) || i.points.isInRequest() || i.resumeForRetry(ctx) != nil {
 			break
 		}
 	}
@@ -122,7 +125,7 @@ func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
 	return false
 }
 
-func (i *instance) runBriefly(ctx context.Context) error {
+func (i *instance) resumeForRetry(ctx context.Context) error {
 	i.sandbox.Resume()
 	time.Sleep(saveRetryDelay)
 	return i.sandbox.Pause(ctx)
@@ -192,8 +195,8 @@ func newEngineExit(fault *ledgerpb.EngineFault) driver.Exit {
 	return driver.Exit{Interrupted: true, Failure: fault.Reason, EngineFault: fault}
 }
 
-// canLeaveEngine reports whether the job could continue in explicit mode without repeating a committed output.
-func (i *instance) canLeaveEngine() bool {
+// canDisableEngine reports whether the job could continue in explicit mode without repeating a committed output.
+func (i *instance) canDisableEngine() bool {
 	p := i.process
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -207,8 +210,8 @@ func (i *instance) findEngineFault(ended sandbox.Exit) *ledgerpb.EngineFault {
 	case ended.IsLaunchFault && i.process.image.isRestored:
 		return &ledgerpb.EngineFault{Reason: fmt.Sprintf("%v: %s", errImageRejected, ended.Failure), IsRestoreFailure: true}
 	case ended.IsEngineFault:
-		return &ledgerpb.EngineFault{Reason: ended.Failure, LeavesEngine: i.canLeaveEngine()}
-	case !i.canLeaveEngine():
+		return &ledgerpb.EngineFault{Reason: ended.Failure, LeavesEngine: i.canDisableEngine()}
+	case !i.canDisableEngine():
 	case ended.IsOverMemory:
 		return &ledgerpb.EngineFault{Reason: "in process mode " + ended.Failure, LeavesEngine: true}
 	case ended.UnsupportedCalls != "":
@@ -216,32 +219,4 @@ func (i *instance) findEngineFault(ended sandbox.Exit) *ledgerpb.EngineFault {
 		return &ledgerpb.EngineFault{Reason: reason, LeavesEngine: true}
 	}
 	return nil
-}
-
-// guardDeadline takes a job that did not ask for the engine out of it, if that slows the job at the last time at which
-// it could still run again from its start. A job that is not slowed has the same time for its remaining work.
-func (i *instance) guardDeadline() {
-	p := i.process
-	delay := time.Until(time.UnixMilli(ledger.ComputeLastRerunTime(i.job.Task.Spec)))
-	if !p.isDefault || delay <= 0 && p.image.isRestored {
-		return
-	}
-	select {
-	case <-time.After(delay):
-	case <-i.finished:
-		return
-	}
-	usage, _ := i.sandbox.GetUsage()
-	i.points.reapplyShare()
-	p.mutex.Lock()
-	overhead, runTime, hasCalled := usage.EngineTime+p.saveTime, p.runTime, p.hasCalled
-	reason := fmt.Sprintf("process mode could have cost the job its deadline: it took %v in %v of run time", overhead.Round(time.Millisecond), runTime.Round(time.Millisecond))
-	isSlowed := overhead*runTimeDivisor >= runTime && overhead*busyTimeDivisor >= usage.CPUTime+p.saveTime
-	if isSlowed {
-		p.leavingReason = reason
-	}
-	p.mutex.Unlock()
-	if isSlowed && !hasCalled && i.canLeaveEngine() {
-		i.killWithExit(newEngineExit(&ledgerpb.EngineFault{Reason: reason, LeavesEngine: true}))
-	}
 }

@@ -61,9 +61,9 @@ func testProcessModeByDefault(t jobTest) {
 
 func testProcessModeFallback(t jobTest) {
 	t.requireEngine()
-	spec := newScriptSpec(`echo kept > state; umbra job checkpoint; echo lost > state
-		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi
-		exec 3> scratch; rm scratch; sleep 600`)
+	spec := newScriptSpec(`echo kept > state; umbra job checkpoint
+		exec 3> scratch; rm scratch; echo lost > state
+		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi; sleep 600`)
 	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
 	t.submit("unsavable", spec)
 	require.WaitUntil(t, "the task names the file", func() bool { return strings.Contains(t.getTask("unsavable").CheckpointFailure, "scratch") })

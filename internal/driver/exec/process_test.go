@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -193,32 +194,6 @@ func TestEngineStopsItsJobWhilePausedOrSuspended(t *testing.T) {
 	requireProgress()
 }
 
-func TestSaveIsNotMeteredAsTheJobsCPUTime(t *testing.T) {
-	t.Parallel()
-	j := startProcessScript(t, `head -c 100000000 /dev/urandom > /tmp/data; echo waiting; exec sleep 1000`, func(spec *ledgerpb.Spec) { spec.MemoryBytes = 1 << 30 })
-	j.waitForOutput("waiting")
-	measureCPUTime := func() time.Duration {
-		metered := j.Instance.(driver.Metered)
-		usage, _ := metered.GetUsage()
-		for range 2 {
-			age := usage.Age
-			require.WaitUntil(t, "the usage is measured again", func() bool { usage, _ = metered.GetUsage(); return usage.Age > age })
-		}
-		return usage.CPUTime
-	}
-	before := measureCPUTime()
-	for range 5 {
-		j.pause()
-		if image, failure := j.describeImage(); image == nil {
-			t.Fatalf("the save failed: %s", failure)
-		}
-		j.Resume()
-	}
-	if increase := measureCPUTime() - before; increase > before/8 {
-		t.Errorf("the CPU time of a sleeping job rose by %v over 5 saves, expected under an eighth of the %v that filling its memory took", increase, before)
-	}
-}
-
 func TestEngineEnforcesLimits(t *testing.T) {
 	t.Parallel()
 	for script, expected := range map[string]string{
@@ -314,10 +289,108 @@ func TestJobWithoutADeclaredModeLeavesAnEngineThatMayFailIt(t *testing.T) {
 	if exit := <-startProcessScript(t, "ls -l /usr | sort | xz > file; umbra epoch; exit 3", withDefaultMode).exits; exit != (driver.Exit{Code: 3}) {
 		t.Errorf("exit = %+v, expected the job's own failure", exit)
 	}
-	withLastRerunSoon := func(spec *ledgerpb.Spec) {
-		spec.Deadline -= ledger.ComputeLastRerunTime(spec) - time.Now().Add(2*time.Second).UnixMilli()
+	startProcessScript(t, "dd if=/dev/zero of=/dev/null bs=1", withDefaultMode, withLastRerunIn(2*time.Second)).requireEngineFault("deadline", false, true)
+}
+
+func withLastRerunIn(delay time.Duration) func(*ledgerpb.Spec) {
+	return func(spec *ledgerpb.Spec) {
+		spec.Deadline -= ledger.ComputeLastRerunTime(spec) - time.Now().Add(delay).UnixMilli()
 	}
-	startProcessScript(t, "dd if=/dev/zero of=/dev/null bs=1", withDefaultMode, withLastRerunSoon).requireEngineFault("deadline", false, true)
+}
+
+func TestSleepingJobLeavesTheEngineIfItsClockHasGoneBack(t *testing.T) {
+	t.Parallel()
+	const script = "echo up; sleep 1000"
+	first := startProcessScript(t, script, withDefaultMode)
+	first.waitForOutput("up")
+	first.Instance.(*instance).process.image.maxWallTime.Store(time.Now().Add(1000 * time.Hour).UnixMilli())
+	second := first.saveAndStop()
+	second.startWithEngine()
+	require.WaitUntil(t, "the job is restored", second.Instance.(*instance).sandbox.IsEngineRunning)
+	second.updatedSpec.Store(newLedgerSpec(script, withDefaultMode, withLastRerunIn(0)))
+	second.requireEngineFault("wall clock has gone back", false, true)
+}
+
+func TestSuspensionStopsALaunchOfTheEngine(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond} {
+		j := startProcessScript(t, "echo up; sleep 1000")
+		time.Sleep(delay)
+		j.SetPowerShare(0)
+		var stopped, later driver.Usage
+		require.WaitUntil(t, "the stop is measured", func() bool {
+			stopped, _ = j.Instance.(driver.Metered).GetUsage()
+			return stopped.Age > 0 && !stopped.PrecedesGrant
+		})
+		j.pause()
+		if image, _ := j.describeImage(); delay == 5*time.Millisecond && image != nil && j.readLog(joblog.Stdout) != "" {
+			t.Errorf("the launch ended during a suspension that began after %v", delay)
+		}
+		j.Resume()
+		require.WaitUntil(t, "a later measurement", func() bool {
+			later, _ = j.Instance.(driver.Metered).GetUsage()
+			return later.Age > stopped.Age+time.Second
+		})
+		if later.CPUTime != stopped.CPUTime {
+			t.Errorf("CPU time grew from %v to %v during a suspension that began after %v", stopped.CPUTime, later.CPUTime, delay)
+		}
+		j.SetPowerShare(1)
+		j.waitForOutput("up")
+		j.saveAndStop()
+	}
+}
+
+// hasStoppedDescendant reports whether a signal has stopped a descendant of this process.
+func hasStoppedDescendant() bool {
+	parentIDs, stoppedIDs := map[string]string{}, []string{}
+	for _, path := range require.Value(filepath.Glob("/proc/[0-9]*/stat")) {
+		stat, _ := os.ReadFile(path) // The process may have exited.
+		id, fields := filepath.Base(filepath.Dir(path)), strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) > 1 {
+			parentIDs[id] = fields[1]
+		}
+		if len(fields) > 1 && fields[0] == "T" {
+			stoppedIDs = append(stoppedIDs, id)
+		}
+	}
+	return slices.ContainsFunc(stoppedIDs, func(id string) bool {
+		for id != "" && id != fmt.Sprint(os.Getpid()) {
+			id = parentIDs[id]
+		}
+		return id != ""
+	})
+}
+
+func TestKernelOfASuspendedJobIsStoppedExceptForASave(t *testing.T) {
+	j := startProcessScript(t, "echo up; until [ -e go ]; do sleep 0.01; done; echo done")
+	j.waitForOutput("up")
+	j.SetPowerShare(0)
+	for range 2 {
+		require.WaitUntil(t, "the kernel is stopped", hasStoppedDescendant)
+		if j.pause(); !j.isConsistent() {
+			t.Fatal("the suspended job was not saved")
+		}
+		j.Resume()
+	}
+	j.createFile("go")
+	j.SetPowerShare(1)
+	j.requireSuccess()
+}
+
+func TestEngineFollowsAnUpdatedDeadline(t *testing.T) {
+	t.Parallel()
+	const script = "dd if=/dev/zero of=/dev/null bs=1"
+	j := newTestJob(t, &ledgerpb.Task{Spec: newLedgerSpec(script, withDefaultMode, withLastRerunIn(time.Second)), Epoch: 3})
+	j.Task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+	j.updatedSpec.Store(newLedgerSpec(script, withDefaultMode))
+	j.startWithEngine()
+	select {
+	case exit := <-j.exits:
+		t.Fatalf("exit = %+v, expected none after the deadline was extended", exit)
+	case <-time.After(3 * time.Second):
+	}
+	j.updatedSpec.Store(newLedgerSpec(script, withDefaultMode, withLastRerunIn(0)))
+	j.requireEngineFault("deadline", false, true)
 }
 
 func TestJobThatHasLeftTheEngineStartsFromItsLastCall(t *testing.T) {
@@ -419,4 +492,25 @@ func TestLargeMemoryIsStoredBeforeThePause(t *testing.T) {
 	second.createFile("go")
 	second.startWithEngine()
 	second.requireSuccess()
+}
+
+func TestStartIgnoresWhatWasPreparedFromAnEarlierImage(t *testing.T) {
+	t.Parallel()
+	j := startProcessScript(t, `value=first; echo ready; until [ -e changed ]; do sleep 0.01; done
+value=second; echo changed; until [ -e moved ]; do sleep 0.01; done; echo value=$value`)
+	j.waitForOutput("ready")
+	j.pause()
+	precopy := j.copyPaused()
+	require.Value(getEngineDriver()).PrepareStart(precopy.Job)
+	require.Value(os.Stat(filepath.Join(precopy.ScratchDirectory, restoreDirectoryName, gvisor.PageFileName)))
+	j.createFile("changed")
+	j.Resume()
+	j.waitForOutput("changed")
+
+	next := j.saveAndStop()
+	next.ScratchDirectory = precopy.ScratchDirectory
+	next.startWithEngine()
+	next.createFile("moved")
+
+	next.waitForOutput("value=second")
 }

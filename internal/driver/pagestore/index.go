@@ -2,11 +2,9 @@ package pagestore
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 )
 
 // The index is a sequence of runs, each of them two unsigned varints: its location and its pageCount.
@@ -25,10 +23,10 @@ func (r run) isContinuedBy(next location) bool {
 	return next == r.start+location(r.pageCount) && next.getSegment() == r.start.getSegment()
 }
 
-func (s *Store) writeIndex(keys []pageKey, locations map[pageKey]location) error {
+func (s *Store) writeIndex(image []location) error {
 	var runs []run
-	for _, key := range keys {
-		if stored := locations[key]; len(runs) > 0 && runs[len(runs)-1].isContinuedBy(stored) {
+	for _, stored := range image {
+		if len(runs) > 0 && runs[len(runs)-1].isContinuedBy(stored) {
 			runs[len(runs)-1].pageCount++
 		} else {
 			runs = append(runs, run{stored, 1})
@@ -52,54 +50,4 @@ func parseIndex(index []byte) (runs []run, err error) {
 		index = index[startSize+countSize:]
 	}
 	return runs, nil
-}
-
-// Open returns the store that directory holds, and writes its image to pages, an empty file.
-func Open(directory string, pages *os.File) (*Store, error) {
-	index, err := os.ReadFile(filepath.Join(directory, indexFileName))
-	if err != nil {
-		return nil, err
-	}
-	runs, err := parseIndex(index)
-	if err != nil {
-		return nil, err
-	}
-	// A run's pages go to an offset of the image. Grouping them reads each segment once.
-	type placedRun struct {
-		run
-		imageOffset int64
-	}
-	runsBySegment := map[uint64][]placedRun{}
-	var imageBytes int64
-	for _, r := range runs {
-		runsBySegment[r.start.getSegment()] = append(runsBySegment[r.start.getSegment()], placedRun{r, imageBytes})
-		imageBytes += int64(r.pageCount) * pageBytes
-	}
-	delete(runsBySegment, 0)
-	s := &Store{directory: directory, locations: map[pageKey]location{}}
-	buffer := make([]byte, segmentPageCount*pageBytes)
-	for segment, runs := range runsBySegment {
-		s.lastSegment = max(s.lastSegment, segment)
-		file, err := os.Open(s.getSegmentPath(segment))
-		for index := 0; err == nil && index < len(runs); index++ {
-			err = s.copyRun(file, runs[index].run, buffer, pages, runs[index].imageOffset)
-		}
-		file.Close()
-		if err != nil {
-			return nil, fmt.Errorf("read segment %d: %w", segment, err)
-		}
-	}
-	return s, pages.Truncate(imageBytes)
-}
-
-func (s *Store) copyRun(segment *os.File, r run, buffer []byte, pages *os.File, imageOffset int64) error {
-	data := buffer[:r.pageCount*pageBytes]
-	_, readErr := segment.ReadAt(data, r.start.getOffset())
-	stored := r.start
-	for page := range slices.Chunk(data, pageBytes) {
-		s.locations[computeKey(page)] = stored
-		stored++
-	}
-	_, writeErr := pages.WriteAt(data, imageOffset)
-	return errors.Join(readErr, writeErr)
 }

@@ -10,23 +10,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
+	"io/fs"
 	"maps"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/kobalt-orbital/umbra/internal/base/checksum"
 )
 
 const (
 	pageBytes        = 4096
 	segmentPageCount = 4096
-	// A block is what passes between the stages of Update at a time.
-	blockBytes = 256 * pageBytes
-	blockCount = 8
 )
 
 // location is segmentPageCount times the number of a segment, plus the index of a page in it.
@@ -37,171 +35,194 @@ func (l location) getSegment() uint64 { return uint64(l / segmentPageCount) }
 
 func (l location) getOffset() int64 { return int64(l%segmentPageCount) * pageBytes }
 
-// pageKey identifies a page's content. Its seeds are secret, and it is never stored.
-type pageKey [2]uint64
+// pageKey identifies a page's content.
+type pageKey = checksum.Sum
 
-var (
-	seeds   = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-	zeroKey = computeKey(make([]byte, pageBytes))
-)
-
-func computeKey(page []byte) pageKey {
-	return pageKey{maphash.Bytes(seeds[0], page), maphash.Bytes(seeds[1], page)}
-}
+var zeroKey = checksum.Compute(make([]byte, pageBytes))
 
 // Store is a directory with one image. It is not safe for concurrent use.
 type Store struct {
 	directory string
-	// locations holds the pages of the present image.
+	// segments holds the keys of each segment's pages, and locations is its inverse. Both are nil before LoadKeys.
+	segments    map[uint64][]pageKey
 	locations   map[pageKey]location
 	lastSegment uint64
 }
 
-// New returns a store without an image. The first Update creates directory.
+// New returns the store in directory, which the first Update creates if necessary.
 func New(directory string) *Store { return &Store{directory: directory} }
 
-func (s *Store) getSegmentPath(segment uint64) string {
-	return filepath.Join(s.directory, strconv.FormatUint(segment, 10))
+func getSegmentPath(directory string, segment uint64) string {
+	return filepath.Join(directory, strconv.FormatUint(segment, 10))
 }
 
-// block is consecutive pages of an image.
-type block struct {
-	data []byte
-	keys []pageKey
-}
-
-// Update replaces the image with the content of pages, of at most maxBytes. After an error the
-// directory holds no valid image until the next Update, which still stores only what has changed.
-func (s *Store) Update(pages io.Reader, maxBytes int64) error {
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+// LoadKeys hashes the segments that an earlier process has stored, which the first Update would otherwise do.
+// The pages of a segment that it cannot read are stored again.
+func (s *Store) LoadKeys() error {
+	if s.segments != nil {
+		return nil
+	}
+	entries, err := os.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	writer := &segmentWriter{store: s}
-	defer func() { _ = writer.closeSegment() }() // Only a failed update leaves one open.
-	locations := make(map[pageKey]location, len(s.locations))
-	locations[zeroKey] = 0
-	var keys []pageKey
-	err := readBlocks(pages, func(b block) error {
-		keys = append(keys, b.keys...)
-		if int64(len(keys))*pageBytes > maxBytes {
-			return fmt.Errorf("the image exceeds %d bytes", maxBytes)
-		}
-		newPages := b.data[:0]
-		for index, key := range b.keys {
-			if _, isKnown := locations[key]; isKnown {
-				continue
-			}
-			stored, isStored := s.locations[key]
-			if !isStored {
-				stored = writer.allocatePage()
-				newPages = append(newPages, b.data[index*pageBytes:][:pageBytes]...)
-			}
-			locations[key] = stored
-		}
-		return writer.writePages(newPages)
-	})
-	if err == nil {
-		err = s.compactSegments(locations, writer)
-	}
-	if err == nil {
-		err = errors.Join(writer.closeSegment(), s.writeIndex(keys, locations))
-	}
-	if err == nil {
-		s.locations = locations
-	}
-	return errors.Join(err, s.removeUnusedSegments())
-}
-
-// readBlocks reads and hashes pages concurrently with consume, which may overwrite a block's data.
-func readBlocks(pages io.Reader, consume func(block) error) error {
-	free, read, hashed := make(chan []byte, blockCount), make(chan []byte, blockCount), make(chan block, blockCount)
-	for range blockCount {
-		free <- make([]byte, blockBytes)
-	}
-	var reader errgroup.Group
-	reader.Go(func() error {
-		defer close(read)
-		for buffer := range free {
-			count, err := io.ReadFull(pages, buffer)
-			if count%pageBytes != 0 {
-				return fmt.Errorf("the image ends within a page: %w", err)
-			}
-			read <- buffer[:count]
-			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-				break
-			} else if err != nil {
-				return err
-			}
+	numbers, keys := make([]uint64, len(entries)), make([][]pageKey, len(entries))
+	_ = forEachParallel(len(entries), func(index int, buffer []byte) error { // It returns no error.
+		numbers[index], _ = strconv.ParseUint(entries[index].Name(), 10, 64)
+		if numbers[index] != 0 {
+			keys[index] = hashSegment(getSegmentPath(s.directory, numbers[index]), buffer)
 		}
 		return nil
 	})
-	go func() {
-		defer close(hashed)
-		for data := range read {
-			b := block{data: data}
-			for page := range slices.Chunk(data, pageBytes) {
-				b.keys = append(b.keys, computeKey(page))
-			}
-			hashed <- b
-		}
-	}()
-	var err error
-	for b := range hashed {
-		err = consume(b)
-		if err != nil {
-			break
-		}
-		free <- b.data[:blockBytes]
-	}
-	close(free)
-	return cmp.Or(err, reader.Wait())
-}
-
-// compactSegments moves the pages in use out of the earlier segments that are less than half in use.
-func (s *Store) compactSegments(locations map[pageKey]location, writer *segmentWriter) error {
-	keysBySegment := map[uint64][]pageKey{}
-	for key, stored := range locations {
-		if _, isOld := s.locations[key]; isOld && stored != 0 {
-			keysBySegment[stored.getSegment()] = append(keysBySegment[stored.getSegment()], key)
-		}
-	}
-	for _, segment := range slices.Sorted(maps.Keys(keysBySegment)) {
-		keys := keysBySegment[segment]
-		info, err := os.Stat(s.getSegmentPath(segment))
-		if err != nil {
-			return err
-		}
-		if 2*int64(len(keys))*pageBytes >= info.Size() {
-			continue
-		}
-		content, err := os.ReadFile(s.getSegmentPath(segment))
-		if err != nil {
-			return err
-		}
-		slices.SortFunc(keys, func(a, b pageKey) int { return cmp.Compare(locations[a], locations[b]) })
-		moved := content[:0]
-		for _, key := range keys {
-			moved = append(moved, content[locations[key].getOffset():][:pageBytes]...)
-			locations[key] = writer.allocatePage()
-		}
-		if err := writer.writePages(moved); err != nil {
-			return err
+	s.segments, s.locations = map[uint64][]pageKey{}, map[pageKey]location{}
+	for index, segment := range numbers {
+		s.lastSegment = max(s.lastSegment, segment)
+		for _, key := range keys[index] {
+			s.addKey(segment, key)
 		}
 	}
 	return nil
 }
 
-func (s *Store) removeUnusedSegments() error {
-	isUsed := map[string]bool{indexFileName: true}
-	var previous uint64
-	for _, stored := range s.locations {
-		if segment := stored.getSegment(); segment != previous {
-			isUsed[strconv.FormatUint(segment, 10)], previous = true, segment
+// hashSegment returns the keys of a segment's pages, or nil if it is unreadable.
+func hashSegment(path string, buffer []byte) (keys []pageKey) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	for len(keys) < segmentPageCount {
+		data, err := readPages(file, buffer[:blockBytes])
+		if err != nil {
+			return nil
+		}
+		keys = appendKeys(keys, data)
+		if len(data) < blockBytes {
+			break
+		}
+	}
+	return keys
+}
+
+// addKey records the next page of segment, and returns its location.
+func (s *Store) addKey(segment uint64, key pageKey) location {
+	stored := location(segment*segmentPageCount) + location(len(s.segments[segment]))
+	s.segments[segment] = append(s.segments[segment], key)
+	s.locations[key] = stored
+	return stored
+}
+
+// Update replaces the image with the content of pages, of at most maxBytes. After an error the
+// directory holds no valid image until the next Update, which still stores only what has changed.
+func (s *Store) Update(pages io.Reader, maxBytes int64) error {
+	if err := errors.Join(s.LoadKeys(), os.MkdirAll(s.directory, 0o700)); err != nil {
+		return err
+	}
+	writer := &segmentWriter{store: s, firstSegment: s.lastSegment + 1}
+	var image []location
+	err := readBlocks(pages, func(b *block) error {
+		if int64(len(image)+len(b.keys))*pageBytes > maxBytes {
+			return fmt.Errorf("the image exceeds %d bytes", maxBytes)
+		}
+		newPages := b.data[:0]
+		for index, key := range b.keys {
+			stored, isStored := s.locations[key]
+			if key == zeroKey {
+				stored = 0
+			} else if !isStored {
+				stored = writer.allocatePage(key)
+				newPages = append(newPages, b.data[index*pageBytes:][:pageBytes]...)
+			}
+			image = append(image, stored)
+		}
+		return writer.writePages(newPages)
+	})
+	if err == nil {
+		err = s.compactSegments(image, writer)
+	}
+	err = errors.Join(err, writer.closeSegment())
+	if err == nil {
+		err = s.writeIndex(image)
+	}
+	isKept := func(segment uint64) bool { return segment < writer.firstSegment }
+	if err == nil {
+		used := findUsedPages(image)
+		isKept = func(segment uint64) bool { return used[segment] != nil }
+	}
+	return errors.Join(err, s.removeSegments(isKept))
+}
+
+// pageSet has a bit for each page of a segment.
+type pageSet [segmentPageCount / 64]uint64
+
+func (p *pageSet) contains(index int) bool { return p[index/64]>>(index%64)&1 != 0 }
+
+func (p *pageSet) countPages() (count int) {
+	for _, word := range p {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// findUsedPages returns the pages of image by segment.
+func findUsedPages(image []location) map[uint64]*pageSet {
+	used := map[uint64]*pageSet{}
+	for _, stored := range image {
+		pages := used[stored.getSegment()]
+		if pages == nil {
+			pages = &pageSet{}
+			used[stored.getSegment()] = pages
+		}
+		pages[stored%segmentPageCount/64] |= 1 << (stored % 64)
+	}
+	return used
+}
+
+// compactSegments moves the pages of image out of the earlier segments that are less than half in use, and updates image.
+func (s *Store) compactSegments(image []location, writer *segmentWriter) error {
+	used, moved := findUsedPages(image), map[location]location{}
+	for _, segment := range slices.Sorted(maps.Keys(used)) {
+		keys := s.segments[segment]
+		if segment >= writer.firstSegment || 2*used[segment].countPages() >= len(keys) {
+			continue
+		}
+		content, err := os.ReadFile(getSegmentPath(s.directory, segment))
+		if err != nil || len(content) < len(keys)*pageBytes {
+			return cmp.Or(err, fmt.Errorf("segment %d has %d bytes, expected %d pages", segment, len(content), len(keys)))
+		}
+		kept := content[:0]
+		for index, key := range keys {
+			if used[segment].contains(index) {
+				kept = append(kept, content[index*pageBytes:][:pageBytes]...)
+				moved[location(segment*segmentPageCount)+location(index)] = writer.allocatePage(key)
+			}
+		}
+		if err := writer.writePages(kept); err != nil {
+			return err
+		}
+	}
+	for index, stored := range image {
+		image[index] = cmp.Or(moved[stored], stored)
+	}
+	return nil
+}
+
+// removeSegments forgets and deletes each segment for which isKept is false.
+func (s *Store) removeSegments(isKept func(segment uint64) bool) error {
+	for segment, keys := range s.segments {
+		if isKept(segment) {
+			continue
+		}
+		delete(s.segments, segment)
+		for _, key := range keys {
+			if s.locations[key].getSegment() == segment {
+				delete(s.locations, key)
+			}
 		}
 	}
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
-		if !isUsed[entry.Name()] {
+		if segment, _ := strconv.ParseUint(entry.Name(), 10, 64); s.segments[segment] == nil && entry.Name() != indexFileName {
 			err = errors.Join(err, os.Remove(filepath.Join(s.directory, entry.Name())))
 		}
 	}
@@ -210,39 +231,37 @@ func (s *Store) removeUnusedSegments() error {
 
 // segmentWriter appends to new segments. Pages are written in the order of their allocation.
 type segmentWriter struct {
-	store *Store
-	// allocated and written are the next locations of each kind, or 0 before the first page.
-	allocated, written location
-	file               *os.File
+	store        *Store
+	firstSegment uint64
+	// allocatedCount and writtenCount count pages.
+	allocatedCount, writtenCount uint64
+	file                         *os.File
 }
 
-func (w *segmentWriter) allocatePage() location {
-	if w.allocated == 0 {
-		w.allocated = location(w.store.lastSegment+1) * segmentPageCount
-		w.written = w.allocated
-	}
-	w.store.lastSegment = w.allocated.getSegment()
-	w.allocated++
-	return w.allocated - 1
+func (w *segmentWriter) allocatePage(key pageKey) location {
+	w.store.lastSegment = w.firstSegment + w.allocatedCount/segmentPageCount
+	w.allocatedCount++
+	return w.store.addKey(w.store.lastSegment, key)
 }
 
 func (w *segmentWriter) writePages(pages []byte) (err error) {
 	for len(pages) > 0 {
-		if w.written.getOffset() == 0 {
+		next := location(w.firstSegment*segmentPageCount + w.writtenCount)
+		if next.getOffset() == 0 {
 			if err := w.closeSegment(); err != nil {
 				return err
 			}
-			w.file, err = os.Create(w.store.getSegmentPath(w.written.getSegment()))
+			w.file, err = os.Create(getSegmentPath(w.store.directory, next.getSegment()))
 			if err != nil {
 				return err
 			}
 		}
-		count, err := w.file.Write(pages[:min(int64(len(pages)), segmentPageCount*pageBytes-w.written.getOffset())])
+		count, err := w.file.Write(pages[:min(int64(len(pages)), segmentPageCount*pageBytes-next.getOffset())])
 		if err != nil {
 			return err
 		}
 		pages = pages[count:]
-		w.written += location(count / pageBytes)
+		w.writtenCount += uint64(count / pageBytes)
 	}
 	return nil
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -26,17 +26,16 @@ func listSegments(directory string) map[string]int64 {
 	return sizes
 }
 
-// reopenStore checks that directory holds expected.
+// reopenStore checks that directory holds expected. It assembles that in the file of the previous call.
 func reopenStore(t *testing.T, directory string, expected []byte) *Store {
 	t.Helper()
-	file := require.Value(os.Create(filepath.Join(t.TempDir(), "pages")))
+	file := require.Value(os.OpenFile(directory+".img", os.O_RDWR|os.O_CREATE, 0o600))
 	defer file.Close()
-	store, err := Open(directory, file)
-	require.NoError(t, err)
+	require.NoError(t, Assemble(directory, file))
 	if actual := require.Value(os.ReadFile(file.Name())); !bytes.Equal(actual, expected) {
 		t.Fatalf("the image of %d bytes differs from the %d bytes stored", len(actual), len(expected))
 	}
-	return store
+	return New(directory)
 }
 
 func TestUpdateStoresOnlyNewPagesAndBoundsItsGarbage(t *testing.T) {
@@ -95,6 +94,23 @@ func TestUpdateRecoversFromAFailedOne(t *testing.T) {
 	image := slices.Concat(second, first)
 	require.NoError(t, store.Update(bytes.NewReader(image), noLimit))
 	reopenStore(t, directory, image)
+}
+
+func TestAssembleReplacesALongerImageWithZerosAndData(t *testing.T) {
+	directory, image := t.TempDir(), make([]byte, 5*blockBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(image)
+	require.NoError(t, New(directory).Update(bytes.NewReader(image), noLimit))
+	store := reopenStore(t, directory, image)
+	stored := listSegments(directory)
+
+	image = image[:4*blockBytes+pageBytes]
+	clear(image[blockBytes/2:][:blockBytes])
+	require.NoError(t, store.Update(bytes.NewReader(image), noLimit))
+
+	reopenStore(t, directory, image)
+	if segments := listSegments(directory); !maps.Equal(segments, stored) {
+		t.Errorf("segments = %v, expected a reopened store to add nothing to %v", segments, stored)
+	}
 }
 
 func FuzzParseIndex(f *testing.F) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -35,15 +36,19 @@ const (
 //
 // It also stops the job. The freezer cannot, because the engine traces its own threads as it creates them.
 type engine struct {
-	launcherID int
+	launcherID, kernelID int
 	// isRunning is set once the launcher has exited.
 	isRunning bool
 	isPaused  bool
+	// stoppedIDs are the processes that SIGSTOP holds: those of an unfinished launch, or the kernel of a suspended job.
+	stoppedIDs []int
+	// isImageAwaited is set while a job with power is held or being paused. Its launch then ends first, so that it can be saved.
+	isImageAwaited bool
+	// isSuspended is set while the job has no power, and no pause may save it.
+	isSuspended bool
 	// isStopRequested is set from freeze to thaw.
 	isStopRequested bool
 	failure         error
-	// kernelTime is the CPU time of the engine's kernel, apart from pausedTime, which it used while the job was paused.
-	kernelTime, pausedTime time.Duration
 	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
 	memoryFiles atomic.Pointer[[]string]
 }
@@ -63,14 +68,10 @@ func (s *supervisor) launchEngine() (err error) {
 	if err := errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID)); err != nil {
 		return err
 	}
-	mapping := []syscall.SysProcIDMap{{HostID: config.OwnerID, Size: 1}}
-	s.engine.launcherID, err = syscall.ForkExec(command[0], command, &syscall.ProcAttr{
-		Files: []uintptr{0, 1, 2},
-		Sys: &syscall.SysProcAttr{
-			Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
-			Credential: &syscall.Credential{NoSetGroups: true},
-		},
-	})
+	s.engine.launcherID, err = syscall.ForkExec(command[0], command, &syscall.ProcAttr{Files: []uintptr{0, 1, 2}, Sys: newUserNamespace(0, config.OwnerID)})
+	if err == nil && len(config.Engine.MemoryExtents) > 0 {
+		go s.engine.prefaultMemory(config.Engine.MemoryExtents)
+	}
 	return err
 }
 
@@ -82,7 +83,8 @@ func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
 	}
 	if processID == e.launcherID && status == 0 {
 		e.memoryFiles.Store(new(listMemoryFiles(getProcDirectory(kernelID) + "/fd/")))
-		e.isRunning = true
+		e.isRunning, e.kernelID = true, kernelID
+		e.continueProcesses()
 		for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName, gvisor.PageFileName} {
 			os.Remove(gvisor.ImagePath + "/" + name)
 		}
@@ -119,17 +121,54 @@ func readGuestExit() *Exit {
 
 func (e *engine) freeze() error {
 	e.isStopRequested = true
+	if e.isImageAwaited || e.isRunning && !e.isSuspended {
+		e.continueProcesses()
+	} else if e.launcherID != 0 && !e.isRunning {
+		e.stopLaunch()
+	}
 	e.setPaused(true)
+	// The timers of a paused kernel take a twentieth of a core.
+	if e.isPaused && e.isSuspended && len(e.stoppedIDs) == 0 {
+		e.stopProcess(e.kernelID)
+	}
 	return nil
 }
 
 func (e *engine) thaw() {
 	e.isStopRequested = false
+	e.continueProcesses()
 	e.setPaused(false)
 }
 
 func (e *engine) getStatus() (isRequested, isQuiescent bool) {
-	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0
+	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0 || len(e.stoppedIDs) > 0
+}
+
+// stopLaunch stops the launcher and its children, since an engine takes no call while it starts, and a restore takes seconds.
+// A signal would break the processes that the engine traces, so the launch continues while one of those runs.
+func (e *engine) stopLaunch() {
+	for _, p := range listJobProcesses() {
+		switch {
+		case slices.Contains(e.stoppedIDs, p.id):
+		case p.id == e.launcherID || p.parentID == e.launcherID:
+			e.stopProcess(p.id)
+		case hasRunningThread(p.id):
+			e.continueProcesses()
+			return
+		}
+	}
+}
+
+func (e *engine) stopProcess(id int) {
+	_ = unix.Kill(id, unix.SIGSTOP) // fails only if it has exited
+	e.stoppedIDs = append(e.stoppedIDs, id)
+}
+
+func (e *engine) continueProcesses() {
+	for _, id := range e.stoppedIDs {
+		_ = unix.Kill(id, unix.SIGCONT) // fails only if it has exited
+	}
+	e.stoppedIDs = nil
 }
 
 // setPaused does nothing while the engine starts or exits. The supervisor repeats the call.
@@ -140,9 +179,7 @@ func (e *engine) setPaused(isPaused bool) {
 		control := gvisor.Control(gvisor.SocketPath)
 		if isPaused {
 			e.failure = control.Pause(ctx)
-			e.measureKernel()
 		} else {
-			e.measureKernel()
 			e.failure = control.Resume(ctx)
 		}
 		e.isPaused = isPaused && e.failure == nil
@@ -183,18 +220,13 @@ func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 	return totalBytes, totalBytes - guestMarginBytes
 }
 
-// measureKernel updates kernelTime and pausedTime. A paused job runs nothing, so
-// pausedTime is that of saves, which are the agent's work like any other capture.
-func (e *engine) measureKernel() {
+// measureOverhead returns the CPU time of the engine's kernel.
+func (e *engine) measureOverhead() time.Duration {
 	if !e.isRunning {
-		return
+		return 0
 	}
-	clock, _ := readProcessClock(gvisor.ReadProcessID()) // A kernel that has exited reads as 0.
-	if increase := max(0, clock-e.kernelTime-e.pausedTime); e.isPaused {
-		e.pausedTime += increase
-	} else {
-		e.kernelTime += increase
-	}
+	overhead, _ := readProcessClock(gvisor.ReadProcessID())
+	return overhead
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].
@@ -204,11 +236,12 @@ func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os
 	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
 }
 
-// IsEngineRunning reports whether the engine of a paused sandbox has started its job, and has not exited.
+// IsEngineRunning reports whether the engine has started its job, and has not exited. Outside a pause it may be a second late.
 func (s *Sandbox) IsEngineRunning() bool {
 	_, hasEnded := s.GetUsage()
-	_, err := os.Stat(s.getRootPath() + gvisor.ProcessIDPath)
-	return !hasEnded && err == nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !hasEnded && s.isEngineLaunched
 }
 
 // getRootPath returns the caller's path to the supervisor's root.
@@ -217,18 +250,6 @@ func (s *Sandbox) getRootPath() string { return getProcDirectory(s.supervisor.Pr
 func (s *Sandbox) locateKernelDescriptors() string {
 	kernelID := parseInteger(readText(s.getRootPath() + gvisor.ProcessIDPath))
 	return s.getRootPath() + getProcDirectory(int(kernelID)) + "/fd/"
-}
-
-// OpenMemory opens the sparse file whose pages are the memory of a job under the engine.
-func (s *Sandbox) OpenMemory() (*os.File, error) {
-	// A restored engine may also hold the empty file that it started with.
-	for _, path := range listMemoryFiles(s.locateKernelDescriptors()) {
-		var status unix.Stat_t
-		if unix.Stat(path, &status) == nil && status.Blocks*sectorBytes > 1<<20 {
-			return os.Open(path)
-		}
-	}
-	return nil, os.ErrNotExist
 }
 
 // ListSystemFiles returns the files of the host's system directories that the job has open or mapped,

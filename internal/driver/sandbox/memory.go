@@ -23,8 +23,8 @@ type memoryMeter struct {
 	peakBytes  atomic.Int64
 }
 
-// measure returns the job's memory, or a cheaper overestimate if that is within limitBytes.
-func (m *memoryMeter) measure() int64 {
+// measureBytes returns the job's memory, or a cheaper overestimate if that is within limitBytes.
+func (m *memoryMeter) measureBytes() int64 {
 	processes := listJobProcesses()
 	byteCount, openFiles := measureKernelObjects(), listBufferedFiles(processes)
 	processes = slices.DeleteFunc(processes, func(p process) bool { return sharesAddressSpace(p.id, p.parentID) })

@@ -81,7 +81,7 @@ func (s *supervisor) checkMemory() *Exit {
 		totalBytes, usedBytes = s.engine.measureMemory()
 		s.memory.recordPeak(totalBytes)
 	} else {
-		usedBytes = s.memory.measure()
+		usedBytes = s.memory.measureBytes()
 	}
 	exit := compareUsage("memory_bytes", usedBytes, s.setup.MemoryBytes)
 	if exit != nil {
@@ -98,7 +98,7 @@ func (s *supervisor) checkStorage() *Exit {
 			return exit
 		}
 	}
-	return compareUsage("state_bytes", s.storage.measure(), s.setup.StorageBytes)
+	return compareUsage("state_bytes", s.storage.measureBytes(), s.setup.StorageBytes)
 }
 
 func compareUsage(name string, usedBytes, limitBytes int64) *Exit {

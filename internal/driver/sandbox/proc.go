@@ -225,3 +225,10 @@ func readFileSystemStatus(path string) (status unix.Statfs_t) {
 	_ = unix.Statfs(path, &status)
 	return status
 }
+
+func hasRunningThread(processID int) bool {
+	return slices.ContainsFunc(listNumbers(getProcDirectory(processID)+"/task"), func(threadID int) bool {
+		thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
+		return thread.state == "R"
+	})
+}

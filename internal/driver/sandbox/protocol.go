@@ -81,6 +81,8 @@ type Engine struct {
 	Path string
 	// ImageDirectory, if set, holds the files of an image, from which the job continues. They are deleted once it does.
 	ImageDirectory string
+	// MemoryExtents, which may be incomplete, is what that image fills of the job's memory file.
+	MemoryExtents []Extent
 	// MailboxDirectory, Notifications and MaxBodyBytes are those of the mailbox.Proxy that serves SocketPath.
 	MailboxDirectory string
 	Notifications    *os.File `json:"-"`
@@ -100,6 +102,8 @@ type setup struct {
 type directive struct {
 	// Share is the fraction of the time that the job may run.
 	Share float64
+	// IsHeld stops the job although it has a share.
+	IsHeld bool
 	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
 	CoreLimit float64
 	// ExpiresAt is the value of readMonotonicClock from which Share is void. It is
@@ -125,6 +129,9 @@ type event struct {
 	PauseNumber uint64        `json:",omitempty"`
 	Usage       *driver.Usage `json:",omitempty"`
 	Exit        *Exit         `json:",omitempty"`
+	// Share and CoreLimit are those of the directive in effect.
+	Share, CoreLimit float64
+	IsEngineLaunched bool
 }
 
 // Exit is how a command ended.

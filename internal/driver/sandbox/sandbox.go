@@ -14,25 +14,27 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 )
 
 // Sandbox is a running supervisor. It is safe for concurrent use.
 type Sandbox struct {
-	spec       Spec
-	supervisor *exec.Cmd
-	cgroup     *cgroup
-	control    *os.File
-	// directiveChanged has capacity 1.
-	directiveChanged chan struct{}
+	spec             Spec
+	supervisor       *exec.Cmd
+	cgroup           *cgroup
+	control          *os.File
+	directiveChanged wait.Signal
 	done             chan struct{}
 	exit             Exit // valid once done is closed
 
-	mutex           sync.Mutex
-	directive       directive
-	usage           driver.Usage
-	lastPauseNumber uint64
-	paused          chan struct{} // closed when directive.PauseNumber is reported
+	mutex     sync.Mutex
+	directive directive
+	// measurement is the last event with a usage.
+	measurement      event
+	isEngineLaunched bool
+	lastPauseNumber  uint64
+	paused           chan struct{} // closed when directive.PauseNumber is reported
 }
 
 // Start creates a sandbox. The command starts with the first positive share.
@@ -79,7 +81,7 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 }
 
 func newSandbox(control *os.File, supervisor *exec.Cmd) *Sandbox {
-	return &Sandbox{supervisor: supervisor, control: control, directiveChanged: make(chan struct{}, 1), done: make(chan struct{})}
+	return &Sandbox{supervisor: supervisor, control: control, directiveChanged: wait.NewSignal(), done: make(chan struct{}), measurement: event{Usage: &driver.Usage{}}}
 }
 
 func createControlSocket() (local, remote *os.File, err error) {
@@ -161,8 +163,9 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 			close(s.paused)
 		}
 		if received.Usage != nil {
-			s.usage = *received.Usage
+			s.measurement = received
 		}
+		s.isEngineLaunched = received.IsEngineLaunched
 		s.mutex.Unlock()
 	}
 	s.control.Close()
@@ -201,16 +204,18 @@ func (s *Sandbox) updateDirective(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
-	select {
-	case s.directiveChanged <- struct{}{}:
-	default:
-	}
+	s.directiveChanged.Notify()
 }
 
 // SetShare sets the fraction of the time that the job runs, from 0 to 1. It does
 // not block.
 func (s *Sandbox) SetShare(share float64) {
 	s.updateDirective(func() { s.directive.Share = share })
+}
+
+// SetHeld stops or continues a job that has a share. It does not block.
+func (s *Sandbox) SetHeld(isHeld bool) {
+	s.updateDirective(func() { s.directive.IsHeld = isHeld })
 }
 
 // Pause returns once every thread of the job is stopped or gone. The job stays
@@ -254,7 +259,9 @@ func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.usage, hasEnded
+	usage = *s.measurement.Usage
+	usage.PrecedesGrant = s.measurement.Share != s.directive.Share || s.measurement.CoreLimit != s.directive.CoreLimit
+	return usage, hasEnded
 }
 
 // Signal sends signal to the command's process, if that has started. A stopped job handles

@@ -67,7 +67,7 @@ func measureFreeSpace() int64 {
 	return int64(status.Bavail) * status.Frsize
 }
 
-func (m *storageMeter) measure() int64 {
+func (m *storageMeter) measureBytes() int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	processes := listJobProcesses()

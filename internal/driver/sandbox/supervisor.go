@@ -73,7 +73,6 @@ type supervisor struct {
 	memory  memoryMeter
 	storage storageMeter
 	cpu     cpuMeter
-	cpuTime time.Duration // the job's part of cpu.total
 	budget  cpuBudget
 	// stopNumber is 0 while the job may run, and counts its stops otherwise. One measurement holds for a whole stop.
 	stopNumber              atomic.Uint64
@@ -130,6 +129,8 @@ func runSupervisor() {
 }
 
 func (s *supervisor) sendEvent(e event) {
+	e.Share, e.CoreLimit = s.directive.Share, s.directive.CoreLimit
+	e.IsEngineLaunched = s.engine != nil && s.engine.isRunning
 	if s.encoder.Encode(e) != nil {
 		os.Exit(1)
 	}
@@ -138,26 +139,14 @@ func (s *supervisor) sendEvent(e event) {
 func (s *supervisor) measureUsage() *driver.Usage {
 	if stopNumber := s.stopNumber.Load(); stopNumber == 0 || stopNumber != s.measuredStop {
 		s.measuredStop = stopNumber
-		s.measureCPU()
+		s.cpu.measure()
 	}
 	s.reportedAt = readMonotonicClock()
-	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpuTime, PeakMemoryBytes: s.memory.peakBytes.Load()}
+	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
 	if s.engine != nil {
-		usage.EngineTime = s.engine.kernelTime
+		usage.EngineTime = s.engine.measureOverhead()
 	}
 	return usage
-}
-
-// measureCPU updates cpuTime, and returns the number of the job's threads.
-func (s *supervisor) measureCPU() (threadCount int) {
-	threadCount = s.cpu.measure()
-	jobTime := s.cpu.total
-	if s.engine != nil {
-		s.engine.measureKernel()
-		jobTime -= s.engine.pausedTime
-	}
-	s.cpuTime = max(s.cpuTime, jobTime)
-	return threadCount
 }
 
 func (s *supervisor) superviseJob() Exit {
@@ -192,7 +181,14 @@ func (s *supervisor) superviseJob() Exit {
 
 // applyDirective runs or stops the job, and returns when to call it again.
 func (s *supervisor) applyDirective() (time.Duration, *Exit) {
-	if s.directive.PauseNumber != 0 || s.directive.Share <= 0 || readMonotonicClock() >= s.directive.ExpiresAt || len(s.pendingRechecks) > 0 {
+	hasPower := s.directive.Share > 0 && readMonotonicClock() < s.directive.ExpiresAt
+	isHeldOrPaused := s.directive.IsHeld || s.directive.PauseNumber != 0
+	if s.engine != nil {
+		isPauseReported := s.directive.PauseNumber != 0 && s.directive.PauseNumber == s.reportedPauseNumber
+		s.engine.isImageAwaited = hasPower && isHeldOrPaused && !isPauseReported
+		s.engine.isSuspended = !hasPower && s.directive.PauseNumber == 0
+	}
+	if isHeldOrPaused || !hasPower || len(s.pendingRechecks) > 0 {
 		return s.stopJob()
 	}
 	if s.startedAt.IsZero() {
@@ -222,8 +218,8 @@ func (s *supervisor) checkBudget() (hasBudget bool, delay time.Duration) {
 		s.budget = cpuBudget{}
 		return true, math.MaxInt64
 	}
-	threadCount := s.measureCPU()
-	s.budget.recordUsage(startedAt, s.cpuTime, sustainedCoreShare*s.directive.CoreLimit)
+	threadCount := s.cpu.measure()
+	s.budget.recordUsage(startedAt, s.cpu.total, sustainedCoreShare*s.directive.CoreLimit)
 	delay = s.budget.computeDelay(min(threadCount, runtime.NumCPU()))
 	return !s.budget.isExhausted, max(delay, cpuCheckCostRatio*(readMonotonicClock()-startedAt))
 }
@@ -272,7 +268,7 @@ func findCommand(name string, environment []string) (string, error) {
 
 func (s *supervisor) startCommand() error {
 	s.hostKillCount, s.memory.limitBytes = countHostKills(), s.setup.MemoryBytes
-	s.storage.measure() // The next measurement counts the job's growth from this one.
+	s.storage.measureBytes() // The next measurement counts the job's growth from this one.
 	// The filter and the scheduling policy belong to the thread that forks, which therefore is not the freezer's.
 	forked := make(chan error)
 	go func() {
@@ -312,18 +308,20 @@ func forkAsJob(command, environment []string, input uintptr, ownerID int) (proce
 	if err != nil {
 		return 0, err
 	}
-	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: ownerID, Size: 1}}
-	processID, err = syscall.ForkExec(path, command, &syscall.ProcAttr{
-		Env: environment, Files: []uintptr{input, 1, 2},
-		Sys: &syscall.SysProcAttr{
-			Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
-			Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
-		},
-	})
+	processID, err = syscall.ForkExec(path, command, &syscall.ProcAttr{Env: environment, Files: []uintptr{input, 1, 2}, Sys: newUserNamespace(jobID, ownerID)})
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", path, err)
 	}
 	return processID, nil
+}
+
+// newUserNamespace returns the attributes of a child in its own session and user namespace, whose only ID, innerID, is ownerID outside.
+func newUserNamespace(innerID, ownerID int) *syscall.SysProcAttr {
+	mapping := []syscall.SysProcIDMap{{ContainerID: innerID, HostID: ownerID, Size: 1}}
+	return &syscall.SysProcAttr{
+		Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
+		Credential: &syscall.Credential{Uid: uint32(innerID), Gid: uint32(innerID), NoSetGroups: true},
+	}
 }
 
 func getExitCode(status unix.WaitStatus) int {

@@ -26,7 +26,6 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // mismatchExitCode is the exit code of a job whose restored state is wrong.
@@ -54,8 +53,6 @@ type instance struct {
 	isReady bool
 	// next is the output to stage next, with the WorkDone of the previous one.
 	next chainRecord
-	// record is the latest of the task, whose interval sets the rate of the writes.
-	record *ledgerpb.Task
 	// rewrittenCount counts the extents that the instance has rewritten, and the fraction of the next one that is due.
 	rewrittenCount float64
 }
@@ -65,7 +62,7 @@ func (Driver) Start(_ context.Context, job driver.Job) (driver.Instance, error) 
 	ctx, stop := context.WithCancel(context.Background())
 	task := job.Task
 	i := &instance{
-		job: job, stop: stop, record: task,
+		job: job, stop: stop,
 		state: stateFile{path: filepath.Join(job.StateDirectory, "state"), size: task.Spec.StateBytes, taskID: task.Id, epoch: task.Epoch},
 		next:  chainRecord{Index: ledger.GetResumePoint(task).GetOutputCount(), Epoch: task.Epoch},
 	}
@@ -116,19 +113,12 @@ func (i *instance) verifyState(ctx context.Context) error {
 		return fmt.Errorf("%w: restored state has digest %s, expected %s", driver.ErrJobFailed, actual, last.State)
 	}
 	i.next.Previous, i.next.WorkDone = digest, last.WorkDone
-	i.rewrittenCount = extentCount * driver.ComputeDirtyShare(i.record, last.WorkDone)
+	i.rewrittenCount = extentCount * driver.ComputeDirtyShare(i.job.Host.GetTask(), last.WorkDone)
 	return nil
 }
 
 func (i *instance) getOutputPath(index uint64) string {
 	return filepath.Join(i.job.ResultDirectory, driver.OutputDirectoryName, fmt.Sprintf("chain-%06d.json", index))
-}
-
-// SetRecord implements driver.RecordFollower.
-func (i *instance) SetRecord(task *ledgerpb.Task) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.record = task
 }
 
 // Pause rewrites the extents that workDone makes due, and stages an output. After
@@ -142,7 +132,7 @@ func (i *instance) Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output
 	if workDone <= i.next.WorkDone && i.next.Index > 0 {
 		return nil, nil
 	}
-	rewrittenCount := i.rewrittenCount + extentCount*driver.ComputeDirtyShare(i.record, workDone-i.next.WorkDone)
+	rewrittenCount := i.rewrittenCount + extentCount*driver.ComputeDirtyShare(i.job.Host.GetTask(), workDone-i.next.WorkDone)
 	end := extentCount + int64(rewrittenCount)
 	if err := i.state.writeExtents(ctx, max(extentCount+int64(i.rewrittenCount), end-extentCount), end); err != nil {
 		return nil, err

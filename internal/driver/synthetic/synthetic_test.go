@@ -22,10 +22,11 @@ const (
 
 type host struct {
 	driver.Host
-	exits chan driver.Exit
+	fixture *fixture
 }
 
-func (h host) NotifyExit(exit driver.Exit) { h.exits <- exit }
+func (h host) NotifyExit(exit driver.Exit) { h.fixture.exits <- exit }
+func (h host) GetTask() *ledgerpb.Task     { return h.fixture.job.Task }
 
 type fixture struct {
 	*testing.T
@@ -36,7 +37,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, exits: make(chan driver.Exit, 1)}
-	f.job = driver.Job{StateDirectory: t.TempDir(), ResultDirectory: t.TempDir(), Host: host{exits: f.exits}}
+	f.job = driver.Job{StateDirectory: t.TempDir(), ResultDirectory: t.TempDir(), Host: host{fixture: f}}
 	f.check(os.Mkdir(filepath.Join(f.job.ResultDirectory, driver.OutputDirectoryName), 0o700))
 	f.start(1, nil)
 	return f

@@ -43,6 +43,8 @@ type Options struct {
 	OwnTenant string
 	// RetryDelay precedes the resending of a streamed request that was refused.
 	RetryDelay time.Duration
+	// MaxWait is that of client.StreamOptions.
+	MaxWait time.Duration
 	// WaitingCount tasks that start hours later are submitted first, at the first rate.
 	WaitingCount int
 	// Retention, if nonzero, replaces the cluster's retention of finished tasks.

@@ -102,7 +102,7 @@ func (r *run) openProtocol(ctx context.Context, connection *client.Client, index
 
 // openStream returns a function that queues submissions on a client.SubmitStream.
 func (r *run) openStream(ctx context.Context, connection *client.Client) func([]submission, *load.Recorder) {
-	stream := connection.OpenSubmitStream(ctx, client.StreamOptions{RetryDelay: r.RetryDelay, OnResults: func(results []*client.Submission) {
+	stream := connection.OpenSubmitStream(ctx, client.StreamOptions{RetryDelay: r.RetryDelay, MaxWait: r.MaxWait, OnResults: func(results []*client.Submission) {
 		answers, retryCount := make([]load.Answer, len(results)), 0
 		for index, result := range results {
 			answers[index] = r.makeAnswer(result.Tag.(*streamedSubmission).submission, result.Task, result.Err)

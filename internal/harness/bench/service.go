@@ -14,17 +14,18 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/harness/bench/load"
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
 )
 
 const (
-	// serviceSampleCount tasks of a phase are read at its end, readConcurrency at a time.
-	serviceSampleCount = 30_000
-	readConcurrency    = 64
+	// serviceSampleShare of a phase's tasks, within these counts, are read at its end, readConcurrency at a time.
+	// The standard error of the goodput is about 0.01 with the least, and 0.005 with the most.
+	serviceSampleShare                   = 0.1
+	minServiceSamples, maxServiceSamples = 30_000, 120_000
+	readConcurrency                      = 256
 	// The cells are listed every fleetSampleInterval, and at least minFleetSampleCount times in a phase.
 	fleetSampleInterval = 5 * time.Second
 	minFleetSampleCount = 8
-	// windowTolerance is how late a job may start and still have kept its reserved window.
-	windowTolerance = time.Second
 )
 
 // Service is what the fleet did with a phase's requests, which shows whether a rate was bought by not planning.
@@ -68,10 +69,10 @@ type sampledTask struct {
 }
 
 func newServiceMeter(operator *client.Client, phase load.Phase) *serviceMeter {
-	start := time.Now().Add(phase.Warmup)
+	start, requestCount := time.Now().Add(phase.Warmup), phase.Rate*(phase.Warmup+phase.Duration).Seconds()
 	return &serviceMeter{
 		operator: operator, start: start, end: start.Add(phase.Duration),
-		sampleShare: serviceSampleCount / (phase.Rate * (phase.Warmup + phase.Duration).Seconds()),
+		sampleShare: min(max(serviceSampleShare*requestCount, minServiceSamples), maxServiceSamples) / requestCount,
 	}
 }
 
@@ -122,9 +123,10 @@ func (m *serviceMeter) summarize(ctx context.Context) (*Service, error) {
 	if err := m.readSamples(ctx); err != nil {
 		return nil, err
 	}
-	service := &Service{Utilization: m.reservedWatts / m.budgetWatts, WindowsKeptShare: 1, FinalStates: map[string]int{}}
+	service := &Service{Utilization: m.reservedWatts / m.budgetWatts, FinalStates: map[string]int{}}
 	var sampledWattSeconds, usefulWattSeconds float64
-	var waitingCount, windowCount, keptCount int
+	var waitingCount int
+	var windows quality.Tally
 	for index := range m.samples {
 		task, window := m.samples[index].task, m.samples[index].firstDecision.Window
 		service.FinalStates[task.State.String()]++
@@ -133,21 +135,16 @@ func (m *serviceMeter) summarize(ctx context.Context) (*Service, error) {
 		if !hasStartedBy(task, m.end) && (task.FinishedAt == nil || task.FinishedAt.AsTime().After(m.end)) {
 			waitingCount++
 		}
-		due := window.GetStart().AsTime().Add(windowTolerance)
+		due := window.GetStart().AsTime().Add(quality.WindowTolerance)
 		if m.samples[index].firstDecision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED && window.GetReserved() && due.Before(m.end) {
-			windowCount++
-			if hasStartedBy(task, due) {
-				keptCount++
-			}
+			windows.Add(hasStartedBy(task, due), 1)
 		}
 	}
 	budgetWattSeconds := m.budgetWatts / float64(m.listingCount) * m.end.Sub(m.start).Seconds()
 	service.OfferedLoad = m.measuredWattSeconds / budgetWattSeconds
 	service.Goodput = usefulWattSeconds * (m.totalWattSeconds / sampledWattSeconds) / budgetWattSeconds
 	service.Backlog = waitingCount * m.requestCount / len(m.samples)
-	if windowCount > 0 {
-		service.WindowsKeptShare = float64(keptCount) / float64(windowCount)
-	}
+	service.WindowsKeptShare = windows.Summarize().Share
 	return service, nil
 }
 

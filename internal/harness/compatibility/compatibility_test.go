@@ -101,17 +101,28 @@ func TestRecordRelease(t *testing.T) {
 	_, err := c.Tenant.Submit(ctx, "running", newSpec(year))
 	c.require(err)
 	require.WaitUntil(t, "the job has two checkpoints", func() bool { return c.getTask("running").Checkpoint.GetOutputCount() >= 2 })
+	c.startPipeline()
 
 	content := t.TempDir()
+	c.recordPages(content)
 	c.run("backup", "create", filepath.Join(content, "ledger.backup"))
 	for _, node := range c.stopNodes((*devcluster.Process).Kill) {
+		c.require(filepath.WalkDir(node.DataDirectory, removeSpecialFile))
 		c.require(os.CopyFS(filepath.Join(content, "data", node.Name), os.DirFS(node.DataDirectory)))
 	}
-	c.require(os.CopyFS(filepath.Join(content, "credentials"), os.DirFS(filepath.Join(filepath.Dir(c.ConfigPath), "credentials", "server-0"))))
+	c.require(os.CopyFS(filepath.Join(content, "credentials"), os.DirFS(c.getServerCredentialsDirectory())))
 	file, err := os.OpenFile(filepath.Join("testdata", *release+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	c.require(err)
 	archive := zip.NewWriter(file)
 	c.require(errors.Join(archive.AddFS(os.DirFS(content)), archive.Close(), file.Close()))
+}
+
+// removeSpecialFile removes a socket or a FIFO of a killed job, which an archive cannot hold.
+func removeSpecialFile(path string, entry fs.DirEntry, err error) error {
+	if err != nil || entry.IsDir() || entry.Type().IsRegular() {
+		return err
+	}
+	return os.Remove(path)
 }
 
 func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
@@ -127,7 +138,9 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 			defer archive.Close()
 			content := t.TempDir()
 			c.require(os.CopyFS(content, archive))
-			c.replaceData(os.DirFS(content))
+			storedDirectory, err := directory.Load(filepath.Join(content, "credentials"))
+			c.require(err)
+			c.replaceData(os.DirFS(content), storedDirectory)
 
 			c.checkFinishedWork()
 			require.WaitUntil(t, "the stored job resumes and commits a later output", func() bool {
@@ -137,15 +150,19 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 			c.run("backup", "verify", filepath.Join(content, "ledger.backup"))
 			_, err = pki.LoadCredentials(filepath.Join(content, "credentials"))
 			c.require(err)
-			_, err = directory.Load(filepath.Join(content, "credentials"))
-			c.require(err)
+			if filepath.Base(path) != "0.1.0.zip" {
+				c.checkPipelineFinishes()
+				c.checkPages(content)
+			}
 		})
 	}
 }
 
 // replaceData restarts the nodes on stored data directories. They keep their new credentials, since stored ones expire.
-func (c storedCluster) replaceData(content fs.FS) {
-	for _, node := range c.stopNodes((*devcluster.Process).Stop) {
+func (c storedCluster) replaceData(content fs.FS, storedDirectory directory.Directory) {
+	nodes := c.stopNodes((*devcluster.Process).Stop)
+	c.adoptSealingKeys(storedDirectory)
+	for _, node := range nodes {
 		stored, err := fs.Sub(content, "data/"+node.Name)
 		c.require(errors.Join(err, os.RemoveAll(node.DataDirectory), os.CopyFS(node.DataDirectory, stored)))
 		c.require(node.Start(c.t.Context()))

@@ -94,7 +94,8 @@ func (v *view) formatTotals() string {
 	}
 	counts := map[string]int{}
 	for _, task := range v.tasks {
-		if counts[task.State]++; task.IsStarted() {
+		counts[task.State]++
+		if task.IsStarted() {
 			counts["started"]++
 		}
 	}

@@ -233,7 +233,8 @@ func countCells(ctx context.Context, operator *client.Client, isCounted func(*um
 	timer := time.AfterFunc(stallTimeout, cancel)
 	defer timer.Stop()
 	for cell, err := range operator.ListCells(ctx, "") {
-		if timer.Reset(stallTimeout); err != nil {
+		timer.Reset(stallTimeout)
+		if err != nil {
 			return count, err
 		}
 		if isCounted(cell) {

@@ -7,6 +7,8 @@
 package evaluator
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +47,7 @@ type Options struct {
 }
 
 // Evaluate runs the scenario at path.
-func Evaluate(path string, options Options) (*Report, error) {
+func Evaluate(ctx context.Context, path string, options Options) (*Report, error) {
 	outline, err := scenario.ReadOutline(path)
 	if err != nil {
 		return nil, err
@@ -59,11 +61,11 @@ func Evaluate(path string, options Options) (*Report, error) {
 		bound             scenario.Bound
 		greedyWattSeconds float64
 	)
-	group.Go(func() error { return visitEvents(path, run.playEvent) })
+	group.Go(func() error { return visitEvents(ctx, path, run.playEvent) })
 	group.Go(func() (err error) {
 		bound, err = scenario.ComputeBound(path)
 		if err == nil && !options.SkipsGreedy {
-			greedyWattSeconds, err = runGreedy(path, outline)
+			greedyWattSeconds, err = runGreedy(ctx, path, outline)
 		}
 		return err
 	})
@@ -73,18 +75,13 @@ func Evaluate(path string, options Options) (*Report, error) {
 	return run.statistics.newReport(bound, greedyWattSeconds), nil
 }
 
-// visitEvents calls visit for each event of the scenario at path, until one returns an error.
-func visitEvents(path string, visit func(scenario.Event) error) error {
-	reader, err := scenario.Open(path)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for event, err := range reader.Events() {
-		if err == nil {
-			err = visit(event)
+// visitEvents calls visit for each event of the scenario at path, until one returns an error or ctx ends.
+func visitEvents(ctx context.Context, path string, visit func(scenario.Event) error) error {
+	for event, err := range scenario.ReadEvents(path) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
-		if err != nil {
+		if err := visit(event); err != nil {
 			return err
 		}
 	}
@@ -130,6 +127,7 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	r.planner.BecomeLeader(r.now)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{
 		ApprovalThreshold: scenario.ToMilliwatts(r.fleet.ApprovalThresholdWatts),
+		CellResetMtbf:     toMilliseconds(r.fleet.CellResetMTBFSeconds), PlatformLossMtbf: toMilliseconds(r.fleet.PlatformLossMTBFSeconds),
 	}}})
 	for index := range r.fleet.CountCells() {
 		r.addCell(index)
@@ -233,10 +231,10 @@ func (r *run) deliverChange(change *ledger.Change) {
 
 // sampleBudget adds the present use of each cell's budget to the statistics.
 func (r *run) sampleBudget() {
-	isWorkWaiting := r.statistics.waitingCount > 0
+	isWorkWaiting, phaseIndex := r.statistics.waitingCount > 0, (r.now-1-startTime)*phaseCount/(r.endTime-startTime)
 	r.statistics.backlog.add(float64(r.statistics.waitingCount), 1)
 	for _, cell := range r.cells {
-		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.getLoad(), isWorkWaiting)
+		r.statistics.budget.addSample(phaseIndex, r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.getLoad(), isWorkWaiting)
 		if len(cell.instances) > 0 && r.now-startTime >= r.endTime-r.now {
 			for _, task := range cell.listStatefulJobs() {
 				r.statistics.losses.observeExposure(r.now, task)

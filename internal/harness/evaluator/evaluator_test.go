@@ -1,6 +1,8 @@
 package evaluator
 
 import (
+	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -29,7 +31,7 @@ func evaluateWithDelay(t *testing.T, delay time.Duration, lines ...string) *Repo
 	if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	report, err := Evaluate(path, Options{Delay: delay})
+	report, err := Evaluate(t.Context(), path, Options{Delay: delay})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,6 +59,18 @@ func TestOnlyTasksThatFinishInTimeCount(t *testing.T) {
 	expectNear(t, "greedy watt-seconds", report.GreedyGoodput*report.Bound.WattSeconds, 500*40)
 	expectNear(t, "unfinished share of the budget", report.BudgetUse.Unfinished, (500*20+1000*10.0)/budget)
 	expectNear(t, "accepted finish share", report.AcceptedFinishShare, 0.5)
+}
+
+func TestUndrawnPowerIsDividedByPhaseAndCause(t *testing.T) {
+	report := evaluateLines(t, oneCell,
+		`{"at":0,"type":"submit","tenant":"t","request_id":"a","power_watts":600,"duration_seconds":50,"deadline_seconds":51}`,
+		`{"at":20,"type":"submit","tenant":"t","request_id":"b","power_watts":1000,"duration_seconds":10,"deadline_seconds":80}`,
+		`{"at":100,"type":"end"}`)
+
+	phases := report.BudgetUse.Phases
+	expectNear(t, "idle share of the first phase", phases[0].Idle, 0.04)
+	expectNear(t, "fragmented share of the fourth phase", phases[3].Fragmented, 0.04)
+	expectNear(t, "idle share of the last phase", phases[9].Idle, 0.1)
 }
 
 func TestGreedyBaselineAbandonsWorkThatThePlannerProtects(t *testing.T) {
@@ -149,5 +163,18 @@ func TestFreeTreeMatchesLinearScan(t *testing.T) {
 		if actual, found := tree.findFirst(load, first, len(loads)); found != (expected < len(loads)) || found && actual != expected {
 			t.Fatalf("findFirst(%v, %d) = %d, %v, expected %d", load, first, actual, found, expected)
 		}
+	}
+}
+
+func TestEvaluationEndsWithItsContext(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "scenario.jsonl")
+	if err := os.WriteFile(path, []byte(writeSmallWave(t, true, 0)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+
+	if _, err := Evaluate(ctx, path, Options{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("error = %v, expected %v", err, context.Canceled)
 	}
 }

@@ -20,7 +20,7 @@ func (c *cell) start() {
 	platform := scenario.FormatPlatformName(c.platformIndex)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
 		Cell: c.name, Platform: platform,
-		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes, SupportsRecoveryPoints: true},
+		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes, SupportsRecoveryPoints: true, ProtocolVersion: ledger.AgentProtocol},
 	}}})
 	update := schedule.MakeFullUpdate(r.state.Cell(c.name), r.state.Sequence())
 	update.Flags = r.flags.MakeFlags(platform)
@@ -85,24 +85,34 @@ func (r *run) injectFault(fault *scenario.Fault) {
 // degradeCell has the cell report that it is failing, and destroys it when the event says.
 func (r *run) degradeCell(event *scenario.Degrade) {
 	c := r.cellsByName[event.Cell]
-	jobCount, backplane := len(c.listStatefulJobs()), &r.network.backplanes[c.platformIndex]
-	r.network.moveBytes()
-	startedAt, earlierBytes := r.now, c.sendLink.byteCount
+	jobCount := len(c.listStatefulJobs())
 	r.setDegraded(c, true)
 	if event.FailAfterSeconds == nil {
 		return
 	}
-	r.events.Push(r.now+toMilliseconds(*event.FailAfterSeconds), func() {
+	warningTime := toMilliseconds(*event.FailAfterSeconds)
+	r.sampleLinkUse(c, r.now+warningTime, max(1, warningTime/sampleCount))
+	r.events.Push(r.now+warningTime, func() {
 		if !c.isDegraded || !c.isAlive {
 			return
 		}
-		r.network.moveBytes()
 		victims, losses := c.listStatefulJobs(), &r.statistics.losses
-		if len(victims) > 0 {
-			losses.warningLinkUse.add((c.sendLink.byteCount-earlierBytes)/(backplane.capacity*float64(max(1, r.now-startedAt))), 1)
-		}
 		losses.addVictims(r.now, scenario.FailureWarn, victims)
 		losses.departedCount += max(0, jobCount-len(victims))
 		c.kill(true)
+	})
+}
+
+// sampleLinkUse adds what the degraded cell sends in each interval to the statistics, until end or until its last job has left.
+func (r *run) sampleLinkUse(c *cell, end, interval int64) {
+	if r.now >= end || !c.isDegraded || len(c.listStatefulJobs()) == 0 {
+		return
+	}
+	r.network.moveBytes()
+	earlierBytes := c.sendLink.byteCount
+	r.events.Push(r.now+interval, func() {
+		r.network.moveBytes()
+		r.statistics.losses.warningLinkUse.add((c.sendLink.byteCount-earlierBytes)/(r.network.backplanes[c.platformIndex].capacity*float64(interval)), 1)
+		r.sampleLinkUse(c, end, interval)
 	})
 }

@@ -8,16 +8,29 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
-// The fleet has a sixteenth of the jobs of a full platform, and of its backplane.
-func TestRecoveryPointsBoundTheLossAtTrueSizes(t *testing.T) {
+// evaluateFailures plays a fleet that has a sixteenth of the jobs of a full platform, and of its backplane.
+func evaluateFailures(t *testing.T, failureCount int, kinds ...string) *Report {
+	t.Parallel()
 	options := scenario.NewFailureOptions()
-	options.JobsPerCell, options.FailureCount = 4, 6
+	options.JobsPerCell, options.FailureCount, options.Kinds = 4, failureCount, kinds
 	options.Fleet.Platforms, options.Fleet.BackplaneBitsPerSecond = 3, 10e9/15
 	var text strings.Builder
 	generated := require.Value(scenario.GenerateFailures(options))
 	require.NoError(t, generated.Write(&text))
+	return evaluateLines(t, text.String())
+}
 
-	report := evaluateLines(t, text.String())
+// Jobs that resumed on other cells would fill the backplanes with their states.
+func TestJobsReturnToTheirCellsAfterFrequentResets(t *testing.T) {
+	report := evaluateFailures(t, 48, scenario.FailureReset)
+
+	if lost := report.LostWork; lost.Failures[scenario.FailureReset].MeanSeconds > 17*60 || lost.CellExposureSeconds > 55*60 {
+		t.Errorf("lost work = %+v, expected up to 17 minutes in a reset and 55 with a cell", lost)
+	}
+}
+
+func TestRecoveryPointsBoundTheLossAtTrueSizes(t *testing.T) {
+	report := evaluateFailures(t, 6, scenario.FailureDestroy, scenario.FailureReset)
 
 	lost := report.LostWork
 	if reset := lost.Failures[scenario.FailureReset]; reset.JobCount == 0 || reset.MeanSeconds > 15*60 || reset.MeanSeconds == 0 {

@@ -2,6 +2,7 @@ package evaluator
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -37,7 +38,7 @@ type greedyTask struct {
 }
 
 // runGreedy returns the watt-seconds that the baseline finishes in time.
-func runGreedy(path string, outline *scenario.Outline) (float64, error) {
+func runGreedy(ctx context.Context, path string, outline *scenario.Outline) (float64, error) {
 	model, err := outline.NewLimitModel()
 	if err != nil {
 		return 0, err
@@ -46,7 +47,7 @@ func runGreedy(path string, outline *scenario.Outline) (float64, error) {
 		fleet: &outline.Fleet, model: model, now: startTime, roundTime: max(1, outline.EndTime.Milliseconds()/greedyRoundCount),
 		byKey: map[scenario.TaskKey]*greedyTask{}, free: newFreeTree(outline.Fleet.CountCells()),
 	}
-	err = visitEvents(path, g.playEvent)
+	err = visitEvents(ctx, path, g.playEvent)
 	return g.wattSeconds, err
 }
 

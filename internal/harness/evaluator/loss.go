@@ -16,7 +16,7 @@ type LostWork struct {
 	PlatformExposureSeconds float64 `json:"platform_exposure_seconds"`
 	// BackplaneUse is the mean share of the backplanes' rate in use.
 	BackplaneUse float64 `json:"backplane_use"`
-	// WarningLinkUse is the share of its backplane's rate that a cell sent during a warning that did not suffice.
+	// WarningLinkUse is the share of its backplane's rate that a failing cell sent until its last job had left.
 	WarningLinkUse float64 `json:"warning_link_use"`
 }
 

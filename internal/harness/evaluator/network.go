@@ -20,10 +20,10 @@ type link struct {
 // flow is a transfer along a chain of cells, whose hops progress together.
 type flow struct {
 	// cells begins with the sender.
-	cells      []*cell
-	priority   checkpoint.Priority
-	isPeriodic bool
-	uses       []linkUse
+	cells    []*cell
+	priority checkpoint.Priority
+	purpose  core.Purpose
+	uses     []linkUse
 	// remainingBytes and rate are those of the largest hop.
 	remainingBytes, rate float64
 	isLimited            bool
@@ -37,8 +37,8 @@ type linkUse struct {
 	weight float64
 }
 
-// network is a fluid model of the transfers. A lower priority value takes its rate
-// first, and flows of one priority share the links max-min fairly.
+// network is a fluid model of the transfers. A lower priority value takes its rate first, and flows of one priority share
+// the links max-min fairly. Only the cells know priorities, so a periodic copy or a fetch keeps its fair share of a backplane.
 type network struct {
 	run        *run
 	backplanes []link
@@ -96,7 +96,7 @@ func (n *network) scheduleUpdate(time int64) {
 	n.dueAt = time
 	n.run.events.Push(time, func() {
 		if n.dueAt == time {
-			n.update()
+			n.updateFlows()
 		}
 	})
 }
@@ -114,14 +114,13 @@ func (n *network) moveBytes() {
 	}
 }
 
-// update ends the flows that are complete, and divides the links among the others.
-func (n *network) update() {
+// updateFlows ends the flows that are complete, and divides the links among the others.
+func (n *network) updateFlows() {
 	n.dueAt = math.MaxInt64
 	n.moveBytes()
 	n.removeFlows(func(f *flow) bool { return f.remainingBytes < 0.5 }, true)
 	for _, f := range n.flows {
-		f.rate = 0
-		f.isLimited = f.isPeriodic && slices.ContainsFunc(f.cells, func(c *cell) bool { return c.core.IsPlatformEvacuating() })
+		f.rate, f.isLimited = 0, f.isHeldBack()
 		for _, use := range f.uses {
 			use.free = use.capacity
 		}
@@ -129,6 +128,7 @@ func (n *network) update() {
 			c.incomingRate = 0
 		}
 	}
+	n.reserveBackgroundShares()
 	for start, end := 0, 0; start < len(n.flows); start = end {
 		for end < len(n.flows) && n.flows[end].priority == n.flows[start].priority {
 			end++
@@ -145,6 +145,28 @@ func (n *network) update() {
 	}
 	if firstEnd < math.MaxInt32 {
 		n.scheduleUpdate(n.run.now + int64(math.Ceil(firstEnd)))
+	}
+}
+
+func (f *flow) isHeldBack() bool {
+	return f.purpose == core.PurposePeriodic && slices.ContainsFunc(f.cells, func(c *cell) bool { return c.core.IsPlatformEvacuating() })
+}
+
+// reserveBackgroundShares gives each periodic copy and fetch the rate that it would have without priorities.
+func (n *network) reserveBackgroundShares() {
+	if len(n.flows) == 0 || n.flows[0].purpose == core.PurposePeriodic {
+		return
+	}
+	for raiseRates(n.flows) {
+	}
+	for _, f := range n.flows {
+		f.isLimited = f.isHeldBack()
+		if f.purpose < core.PurposeFetch {
+			for _, use := range f.uses {
+				use.free += f.rate * use.weight
+			}
+			f.rate = 0
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	// A push waits for its receiver's schedule in steps of schedulePollInterval milliseconds, at most maxSchedulePolls times.
 	schedulePollInterval = 10
 	maxSchedulePolls     = 300
+	// A synthetic job stages an output of outputBytes with each version.
+	outputBytes = 250
 )
 
 // version is a stored version of a synthetic job's state.
@@ -34,13 +36,25 @@ func (c *cell) findVersion(id uint64, content *ledgerpb.Content) *version {
 	return c.disk[id][index]
 }
 
-// countMissingBytes returns the part of a version's state that the cell has in no other.
+// estimateOverheadBytes returns what a transfer sends besides the rewritten bytes: the manifests, and the rest of the chunks at the edges
+// of the rewritten range. That is 0.1% of a delta of 2 GB, and 15% of one of 100 kB, so it matters only in a scaled scenario.
+func estimateOverheadBytes(content *ledgerpb.Content) int64 {
+	const bytesPerChunk, bytesPerEntry, fixedBytes = 36, 70, 2_000
+	chunkBytes := min(max(int64(math.Sqrt(8*float64(content.StateBytes))), 4<<10), 1<<20)
+	return content.StateBytes/chunkBytes*bytesPerChunk + min(chunkBytes, content.StateBytes) + int64(content.Sequence)*bytesPerEntry + fixedBytes
+}
+
+// countMissingBytes returns the bytes that the cell must receive for a version: mainly the part of its state that the cell has in no other.
 func (c *cell) countMissingBytes(id uint64, missing *version) int64 {
 	share := 1.0
 	for _, stored := range c.disk[id] {
 		share = min(share, math.Abs(missing.rewriteCount-stored.rewriteCount))
 	}
-	return int64(share * float64(missing.content.StateBytes))
+	byteCount := int64(share*float64(missing.content.StateBytes)) + estimateOverheadBytes(missing.content)
+	if len(c.disk[id]) == 0 {
+		byteCount += int64(missing.content.Sequence) * outputBytes
+	}
+	return byteCount
 }
 
 // StartOperation implements core.Effects. Only transfers take time.
@@ -58,13 +72,13 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		c.fetch(operation)
 		return
 	case core.OperationStart:
-		result = c.restore(operation)
+		result = c.restoreState(operation)
 	case core.OperationCapture:
-		result.Content = c.capture(operation)
+		result.Content = c.captureState(operation)
 	case core.OperationStop:
 		delete(c.instances, id)
 	case core.OperationCheck:
-		result.Status = c.check(operation)
+		result.Status = c.checkVersion(operation)
 	case core.OperationDelete:
 		delete(c.disk, id)
 	}
@@ -82,7 +96,7 @@ func (c *cell) completeOperation(operation *core.Operation, result core.Result) 
 	c.schedule(c.run.now, func() { c.core.CompleteOperation(c.run.now, operation, result) })
 }
 
-func (c *cell) restore(operation *core.Operation) core.Result {
+func (c *cell) restoreState(operation *core.Operation) core.Result {
 	content, restored := ledger.GetResumePoint(operation.Task).GetContent(), &version{}
 	if ledger.HasData(content) {
 		restored = c.findVersion(operation.ID, content)
@@ -94,7 +108,7 @@ func (c *cell) restore(operation *core.Operation) core.Result {
 	return core.Result{Content: content}
 }
 
-func (c *cell) capture(operation *core.Operation) *ledgerpb.Content {
+func (c *cell) captureState(operation *core.Operation) *ledgerpb.Content {
 	id, previous := operation.ID, c.instances[operation.ID]
 	content := &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: []byte("result")}
 	if operation.Purpose != core.PurposeResult {
@@ -105,7 +119,7 @@ func (c *cell) capture(operation *core.Operation) *ledgerpb.Content {
 	return content
 }
 
-func (c *cell) check(operation *core.Operation) core.Status {
+func (c *cell) checkVersion(operation *core.Operation) core.Status {
 	if c.findVersion(operation.ID, operation.Content) == nil {
 		return core.StatusLost
 	}
@@ -143,7 +157,7 @@ func (c *cell) replicate(operation *core.Operation, pushes []push, pollCount int
 	for _, admitted := range pushes {
 		chain = append(chain, admitted.receiver)
 	}
-	c.transfer(operation, chain, sent, func(byteCount int64, isComplete bool) core.Result {
+	c.transferVersion(operation, chain, sent, func(byteCount int64, isComplete bool) core.Result {
 		result := core.Result{BytesSent: byteCount}
 		for _, admitted := range pushes {
 			if receiver := admitted.receiver; receiver.isAlive && receiver.core == admitted.core {
@@ -177,7 +191,7 @@ func (c *cell) fetch(operation *core.Operation) {
 			chain, fetched = []*cell{holder, c}, holder.findVersion(id, operation.Content)
 		}
 	}
-	c.transfer(operation, chain, fetched, func(_ int64, isComplete bool) core.Result {
+	c.transferVersion(operation, chain, fetched, func(_ int64, isComplete bool) core.Result {
 		if !isComplete {
 			return core.Result{Status: core.StatusLost}
 		}
@@ -186,9 +200,9 @@ func (c *cell) fetch(operation *core.Operation) {
 	})
 }
 
-// transfer sends what the cells of chain lack of sent, which may be nil, and completes the
+// transferVersion sends what the cells of chain lack of sent, which may be nil, and completes the
 // operation with the result of finish. byteCount is what has passed the first hop.
-func (c *cell) transfer(operation *core.Operation, chain []*cell, sent *version, finish func(byteCount int64, isComplete bool) core.Result) {
+func (c *cell) transferVersion(operation *core.Operation, chain []*cell, sent *version, finish func(byteCount int64, isComplete bool) core.Result) {
 	if sent == nil || len(chain) == 1 {
 		c.completeOperation(operation, finish(0, false))
 		return
@@ -200,7 +214,7 @@ func (c *cell) transfer(operation *core.Operation, chain []*cell, sent *version,
 			hopBytes[index-1] = member.countMissingBytes(operation.ID, sent)
 		}
 	}
-	f := &flow{cells: chain, priority: peer.ComputePriority(operation.Purpose, operation.Task.GetMove().GetAttempt()), isPeriodic: operation.Purpose == core.PurposePeriodic}
+	f := &flow{cells: chain, priority: peer.ComputePriority(operation.Purpose, operation.Task.GetMove().GetAttempt()), purpose: operation.Purpose}
 	f.end = func(isComplete bool) {
 		for _, member := range chain {
 			member.flowCount--

@@ -2,7 +2,6 @@ package evaluator
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -10,16 +9,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-const (
-	// windowTolerance is how many milliseconds late a job may start and still have kept its window.
-	windowTolerance = 1_000
-	// A tenant is ranked only with minTenantTasks tasks, below which its share is mostly chance.
-	minTenantTasks = 20
-	loadWindow     = 10 * time.Second
-)
+const loadWindow = 10 * time.Second
 
 // Report is the result of an evaluation. A share of nothing is 1.
 type Report struct {
@@ -62,57 +54,19 @@ type Report struct {
 	IgnoredFaults              int     `json:"ignored_faults"`
 }
 
-// BudgetUse divides the customers' true power budget into shares that sum to 1.
-type BudgetUse struct {
-	// Finished is the goodput, and Unfinished the draw of the other tasks.
-	Finished   float64 `json:"finished"`
-	Unfinished float64 `json:"unfinished"`
-	// Padding was reserved and not drawn: start delays, exit delays and local throttling.
-	Padding float64 `json:"padding"`
-	// Unpublished lay above the ledger's limit: the steps of a ramp, wrong forecasts and hysteresis.
-	Unpublished float64 `json:"unpublished"`
-	// HeatBound and Fragmented were free while tasks waited, without and with the heat to use it.
-	HeatBound  float64 `json:"heat_bound"`
-	Fragmented float64 `json:"fragmented"`
-	// Idle was free while no task waited.
-	Idle float64 `json:"idle"`
-}
-
 // mean accumulates a weighted mean.
 type mean struct{ sum, weight float64 }
 
 func (m *mean) add(value, weight float64) { m.sum, m.weight = m.sum+value*weight, m.weight+weight }
 
-func (m *mean) addOutcome(isSuccess bool, weight float64) {
-	m.weight += weight
-	if isSuccess {
-		m.sum += weight
-	}
-}
-
-func (m *mean) getShare() float64 {
-	if m.weight == 0 {
-		return 1
-	}
-	return m.sum / m.weight
-}
-
 func (m *mean) getValue() float64 { return m.sum / cmp.Or(m.weight, 1) }
 
-// groupMeans holds the finished share of each group of tasks.
-type groupMeans map[string]*mean
+func getShare(tally quality.Tally) float64 { return tally.Summarize().Share }
 
-func (g groupMeans) addOutcome(group string, isSuccess bool, weight float64) {
-	if g[group] == nil {
-		g[group] = &mean{}
-	}
-	g[group].addOutcome(isSuccess, weight)
-}
-
-func (g groupMeans) getShares() map[string]float64 {
+func getShares(groups quality.Groups) map[string]float64 {
 	shares := map[string]float64{}
-	for group, finished := range g {
-		shares[group] = finished.getShare()
+	for group, work := range groups {
+		shares[group] = getShare(work)
 	}
 	return shares
 }
@@ -123,13 +77,11 @@ type statistics struct {
 	// waitingCount counts the unfinished tasks without an instance that need no approval.
 	waitingCount int
 	// windowStarts holds, by task id, the starts of the reserved windows that are not yet kept or broken.
-	windowStarts                                                     map[uint64][]int64
-	reservedDeferrals, accepted, critical, windows                   mean
-	decisions, moves, startDelays, rejectionNotices                  mean
-	byPriority, bySize, byTenant                                     groupMeans
-	tenantTaskCounts                                                 map[string]int
-	budget, drawn, padding, unpublished, heatBound, fragmented, idle float64
-	plannerTime                                                      time.Duration
+	windowStarts                                    map[uint64][]int64
+	reservedDeferrals, windows                      quality.Tally
+	decisions, moves, startDelays, rejectionNotices mean
+	budget                                          budgetMeter
+	plannerTime                                     time.Duration
 	// windowTimes holds the planner's time in each loadWindow.
 	windowTimes      map[time.Duration]time.Duration
 	transactionCount int
@@ -144,7 +96,6 @@ func newStatistics() *statistics {
 	return &statistics{
 		Report: Report{FirstOutcomes: map[string]int{}}, windowStarts: map[uint64][]int64{}, losses: lossStatistics{unrecovered: map[uint64]*victim{}},
 		windowTimes: map[time.Duration]time.Duration{}, firstDecisions: map[uint64]quality.Task{},
-		byPriority: groupMeans{}, bySize: groupMeans{}, byTenant: groupMeans{}, tenantTaskCounts: map[string]int{},
 	}
 }
 
@@ -170,7 +121,7 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 		}
 		s.FirstOutcomes[decision.Outcome.String()]++
 		if isDeferred {
-			s.reservedDeferrals.addOutcome(decision.WindowReserved, 1)
+			s.reservedDeferrals.Add(decision.WindowReserved, 1)
 		}
 	} else if !ledger.IsAccepting(old.Decision.Outcome) && now > task.Spec.Deadline {
 		s.OverdueTasks++
@@ -184,7 +135,7 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 	}
 	if isFirstStart || task.Status == ledgerpb.Status_STATUS_REJECTED {
 		for _, start := range s.windowStarts[task.Id] {
-			s.windows.addOutcome(isFirstStart && now <= start+windowTolerance, 1)
+			s.windows.Add(isFirstStart && now <= start+quality.WindowTolerance.Milliseconds(), 1)
 		}
 		delete(s.windowStarts, task.Id)
 	}
@@ -206,27 +157,14 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	}
 	wattSeconds := toWattSeconds(spec.Power * spec.Duration)
 	isInTime := task.Status == ledgerpb.Status_STATUS_SUCCEEDED && task.FinishedAt <= spec.Deadline
-	if isInTime {
-		s.GoodputWattSeconds += wattSeconds
-	}
-	if task.StartedAt != 0 && (ledger.IsFinished(task) || spec.Deadline <= now) {
-		s.accepted.addOutcome(isInTime, 1)
-		if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
-			s.critical.addOutcome(isInTime, 1)
-		}
-	}
 	if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Version > 1 {
 		s.rejectionNotices.add(float64(spec.Deadline-now)/1000, 1)
 	}
 	if !ledger.IsFinished(task) && !ledger.IsAccepting(task.Decision.Outcome) && spec.Deadline < now {
 		s.OverdueTasks++
 	}
-	s.byPriority.addOutcome(spec.Priority.String(), isInTime, wattSeconds)
-	s.bySize.addOutcome(classifySize(spec.Power), isInTime, wattSeconds)
-	s.byTenant.addOutcome(task.Tenant, isInTime, wattSeconds)
-	s.tenantTaskCounts[task.Tenant]++
 	outcome.Tenant, outcome.WattSeconds = task.Tenant, wattSeconds
-	outcome.IsStandard = spec.Priority == umbrav1.Priority_PRIORITY_STANDARD
+	outcome.Priority, outcome.PowerMilliwatts, outcome.WasAccepted = spec.Priority.String(), spec.Power, task.StartedAt != 0
 	outcome.Duration, outcome.Deadline = time.Duration(spec.Duration)*time.Millisecond, toElapsed(spec.Deadline)
 	outcome.HasStarted, outcome.StartedAt = task.StartedAt != 0, toElapsed(task.StartedAt)
 	outcome.IsRejected, outcome.IsFinishedInTime = task.Status == ledgerpb.Status_STATUS_REJECTED, isInTime
@@ -234,46 +172,20 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	s.quality.AddTask(outcome)
 }
 
-func classifySize(power int64) string {
-	index, _ := slices.BinarySearch([]int64{50_000, 200_000, 900_000}, power+1)
-	return []string{"1: under 50 W", "2: 50 to 200 W", "3: 200 to 900 W", "4: 900 W and more"}[index]
-}
-
-// observeBudget counts one sample of a cell whose true limit is limit and whose ledger shows step.
-func (s *statistics) observeBudget(limit timeline.Load, step timeline.Step, draw timeline.Load, isWorkWaiting bool) {
-	published := max(draw.Power, min(limit.Power, step.Limit.Power))
-	reserved := max(draw.Power, min(published, step.Reserved.Power))
-	free := published - reserved
-	s.budget += float64(max(limit.Power, published))
-	s.drawn += float64(draw.Power)
-	s.padding += float64(reserved - draw.Power)
-	s.unpublished += float64(max(0, limit.Power-published))
-	if !isWorkWaiting {
-		s.idle += float64(free)
-		return
-	}
-	usable := min(free, step.Free().Heat)
-	s.fragmented += float64(usable)
-	s.heatBound += float64(free - usable)
-}
-
 func (s *statistics) newReport(bound scenario.Bound, greedyWattSeconds float64) *Report {
 	report := s.Report
-	report.Bound, report.IgnoredFaults = bound, s.ignoredFaultCount
-	report.Goodput = (&mean{s.GoodputWattSeconds, bound.WattSeconds}).getShare()
-	report.GreedyGoodput = (&mean{greedyWattSeconds, bound.WattSeconds}).getShare()
-	budget, finished := cmp.Or(s.budget, 1), s.GoodputWattSeconds/cmp.Or(bound.Budget, 1)
-	report.BudgetUse = BudgetUse{
-		Finished: finished, Unfinished: max(0, s.drawn/budget-finished), Padding: s.padding / budget, Unpublished: s.unpublished / budget,
-		HeatBound: s.heatBound / budget, Fragmented: s.fragmented / budget, Idle: s.idle / budget,
-	}
-	report.ReservedDeferralShare, report.WindowsKeptShare = s.reservedDeferrals.getShare(), s.windows.getShare()
-	report.AcceptedFinishShare, report.CriticalFinishShare = s.accepted.getShare(), s.critical.getShare()
-	report.FinishedByPriority, report.FinishedBySize = s.byPriority.getShares(), s.bySize.getShares()
+	report.Bound, report.GoodputWattSeconds = bound, s.quality.FinishedWattSeconds
+	report.IgnoredFaults = s.ignoredFaultCount
+	report.Goodput = getShare(quality.Tally{HeldWeight: report.GoodputWattSeconds, Weight: bound.WattSeconds})
+	report.GreedyGoodput = getShare(quality.Tally{HeldWeight: greedyWattSeconds, Weight: bound.WattSeconds})
+	report.BudgetUse = s.budget.summarize(report.GoodputWattSeconds / cmp.Or(bound.Budget, 1))
+	report.ReservedDeferralShare, report.WindowsKeptShare = getShare(s.reservedDeferrals), getShare(s.windows)
+	report.AcceptedFinishShare, report.CriticalFinishShare = getShare(s.quality.Accepted), getShare(s.quality.Critical)
+	report.FinishedByPriority, report.FinishedBySize = getShares(s.quality.ByPriority), getShares(s.quality.BySize)
 	report.WorstTenantShare = 1
-	for tenant, finished := range s.byTenant {
-		if s.tenantTaskCounts[tenant] >= minTenantTasks {
-			report.WorstTenantShare = min(report.WorstTenantShare, finished.getShare())
+	for _, work := range s.quality.ByTenant {
+		if work.Count >= quality.MinRankedTasks {
+			report.WorstTenantShare = min(report.WorstTenantShare, getShare(work))
 		}
 	}
 	report.DecisionsPerTask, report.MovesPerTask = s.decisions.getValue(), s.moves.getValue()

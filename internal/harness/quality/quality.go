@@ -1,10 +1,9 @@
-// Package quality measures how accurate a run's first decisions were, and how it served small tenants.
+// Package quality measures how accurate a run's first decisions were, and how it served each group of tasks.
 // Runs on real processes and in virtual time share it, so their figures can be compared.
 package quality
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 )
@@ -16,15 +15,19 @@ const (
 	minEstimateTolerance     = time.Second
 	// A small tenant requests at most the max-min fair share divided by smallTenantDivisor.
 	smallTenantDivisor = 4
-	// A tenant is ranked only with minRankedTasks standard tasks, below which its share is mostly chance.
-	minRankedTasks = 20
+	// A tenant is ranked only with MinRankedTasks tasks, below which its share is mostly chance.
+	MinRankedTasks = 20
+	// WindowTolerance is how late a job may start and still have kept its reserved window.
+	WindowTolerance = time.Second
 )
 
 // Task is what became of a task that was not cancelled. Times count from the start of the run.
 type Task struct {
-	Tenant             string
+	Tenant string
+	// Priority is the name of a umbrav1.Priority.
+	Priority           string
+	PowerMilliwatts    int64
 	WattSeconds        float64
-	IsStandard         bool
 	Duration, Deadline time.Duration
 
 	// These describe the first decision. WindowStart is at most 0 if it has no window.
@@ -33,8 +36,8 @@ type Task struct {
 	IsUnlikely, IsRejectedInitially bool
 
 	// StartedAt is valid if HasStarted.
-	StartedAt                                time.Duration
-	HasStarted, IsRejected, IsFinishedInTime bool
+	StartedAt                                             time.Duration
+	HasStarted, WasAccepted, IsRejected, IsFinishedInTime bool
 	// IsOpen is set if the run ended before the task did, and before its deadline.
 	IsOpen bool
 }
@@ -48,23 +51,43 @@ func (t *Task) isWarned() bool {
 type Share struct {
 	Share float64 `json:"share"`
 	Count int     `json:"count"`
-
-	heldWeight, weight float64
 }
 
-func (s *Share) add(hasHeld bool, weight float64) {
-	s.Count++
-	s.weight += weight
+// Tally counts weighted cases, and those in which a condition held.
+type Tally struct {
+	Count              int
+	HeldWeight, Weight float64
+}
+
+// Add counts one case.
+func (t *Tally) Add(hasHeld bool, weight float64) {
+	t.Count++
+	t.Weight += weight
 	if hasHeld {
-		s.heldWeight += weight
+		t.HeldWeight += weight
 	}
 }
 
-func (s Share) summarize() Share {
-	if s.weight == 0 {
+// Summarize returns the share of the weight in which the condition held.
+func (t Tally) Summarize() Share {
+	if t.Weight == 0 {
 		return Share{Share: 1}
 	}
-	return Share{Share: s.heldWeight / s.weight, Count: s.Count}
+	return Share{Share: t.HeldWeight / t.Weight, Count: t.Count}
+}
+
+// Groups holds, for each group of tasks, the requested watt-seconds and those that finished in time.
+type Groups map[string]Tally
+
+func (g Groups) add(group string, task *Task) {
+	tally := g[group]
+	tally.Add(task.IsFinishedInTime, task.WattSeconds)
+	g[group] = tally
+}
+
+func classifySize(milliwatts int64) string {
+	index, _ := slices.BinarySearch([]int64{50_000, 200_000, 900_000}, milliwatts+1)
+	return []string{"1: under 50 W", "2: 50 to 200 W", "3: 200 to 900 W", "4: 900 W and more"}[index]
 }
 
 // Figures is the result of a run. docs/scenario-runs.md defines the fields.
@@ -76,74 +99,87 @@ type Figures struct {
 	WorstSmallTenant  Share `json:"worst_small_tenant"`
 }
 
-// Counter accumulates Figures. The zero Counter is empty.
+// Counter accumulates Figures, and the service that tasks got. The zero Counter is empty.
 type Counter struct {
-	figures             Figures
-	tenants             map[string]*tenant
-	finishedWattSeconds float64
+	// Accepted and Critical count the accepted tasks that are not open, and those that finished in time.
+	Accepted, Critical           Tally
+	ByPriority, BySize, ByTenant Groups
+	FinishedWattSeconds          float64
+
+	accurateEstimates, warnedRejections, correctWarnings Tally
+	// standardWork is ByTenant for the standard tasks that had the time to finish.
+	standardWork Groups
 }
 
 type tenant struct {
 	requestedWattSeconds float64
-	standardWork         Share
+	standardWork         Tally
 }
 
 // AddTask counts task.
 func (c *Counter) AddTask(task Task) {
 	isWarned := task.isWarned()
 	if task.IsRejected {
-		c.figures.WarnedRejections.add(isWarned, 1)
+		c.warnedRejections.Add(isWarned, 1)
 	}
 	if isWarned && !task.IsOpen {
-		c.figures.CorrectWarnings.add(!task.IsFinishedInTime, 1)
+		c.correctWarnings.Add(!task.IsFinishedInTime, 1)
 	}
 	if task.IsDeferred && !task.IsReserved && !isWarned && (task.HasStarted || !task.IsOpen) {
 		tolerance := max(minEstimateTolerance, (task.WindowStart-task.DecidedAt)/estimateToleranceDivisor)
-		c.figures.AccurateEstimates.add(task.WindowStart > 0 && task.HasStarted && (task.StartedAt-task.WindowStart).Abs() <= tolerance, 1)
+		c.accurateEstimates.Add(task.WindowStart > 0 && task.HasStarted && (task.StartedAt-task.WindowStart).Abs() <= tolerance, 1)
 	}
 	if task.IsFinishedInTime {
-		c.finishedWattSeconds += task.WattSeconds
+		c.FinishedWattSeconds += task.WattSeconds
 	}
-	if c.tenants == nil {
-		c.tenants = map[string]*tenant{}
+	if task.WasAccepted && !task.IsOpen {
+		c.Accepted.Add(task.IsFinishedInTime, 1)
+		if task.Priority == "PRIORITY_CRITICAL" {
+			c.Critical.Add(task.IsFinishedInTime, 1)
+		}
 	}
-	if c.tenants[task.Tenant] == nil {
-		c.tenants[task.Tenant] = &tenant{}
+	if c.ByTenant == nil {
+		c.ByPriority, c.BySize, c.ByTenant, c.standardWork = Groups{}, Groups{}, Groups{}, Groups{}
 	}
-	owner := c.tenants[task.Tenant]
-	owner.requestedWattSeconds += task.WattSeconds
-	if task.IsStandard && !task.IsOpen && task.DecidedAt+task.Duration <= task.Deadline {
-		owner.standardWork.add(task.IsFinishedInTime, task.WattSeconds)
+	c.ByPriority.add(task.Priority, &task)
+	c.BySize.add(classifySize(task.PowerMilliwatts), &task)
+	c.ByTenant.add(task.Tenant, &task)
+	if task.Priority == "PRIORITY_STANDARD" && !task.IsOpen && task.DecidedAt+task.Duration <= task.Deadline {
+		c.standardWork.add(task.Tenant, &task)
 	}
 }
 
 // Summarize returns the figures of the tasks added so far.
 func (c *Counter) Summarize() Figures {
-	tenants := slices.SortedFunc(maps.Values(c.tenants), func(a, b *tenant) int {
-		return cmp.Or(cmp.Compare(a.requestedWattSeconds, b.requestedWattSeconds), cmp.Compare(a.standardWork.weight, b.standardWork.weight),
-			cmp.Compare(a.standardWork.heldWeight, b.standardWork.heldWeight))
+	var tenants []tenant
+	for name, work := range c.ByTenant {
+		tenants = append(tenants, tenant{work.Weight, c.standardWork[name]})
+	}
+	slices.SortFunc(tenants, func(a, b tenant) int {
+		return cmp.Or(cmp.Compare(a.requestedWattSeconds, b.requestedWattSeconds), cmp.Compare(a.standardWork.Weight, b.standardWork.Weight),
+			cmp.Compare(a.standardWork.HeldWeight, b.standardWork.HeldWeight))
 	})
-	fairShare := computeFairShare(tenants, c.finishedWattSeconds)
-	work, worst := Share{}, Share{Share: 1}
+	fairShare := computeFairShare(tenants, c.FinishedWattSeconds)
+	work, worst := Tally{}, Share{Share: 1}
 	for _, small := range tenants {
 		if small.requestedWattSeconds > fairShare/smallTenantDivisor {
 			break
 		}
 		work.Count += small.standardWork.Count
-		work.weight += small.standardWork.weight
-		work.heldWeight += small.standardWork.heldWeight
-		if small.standardWork.Count >= minRankedTasks {
-			worst = Share{Share: min(worst.Share, small.standardWork.summarize().Share), Count: worst.Count + 1}
+		work.Weight += small.standardWork.Weight
+		work.HeldWeight += small.standardWork.HeldWeight
+		if small.standardWork.Count >= MinRankedTasks {
+			worst = Share{Share: min(worst.Share, small.standardWork.Summarize().Share), Count: worst.Count + 1}
 		}
 	}
 	return Figures{
-		AccurateEstimates: c.figures.AccurateEstimates.summarize(), WarnedRejections: c.figures.WarnedRejections.summarize(),
-		CorrectWarnings: c.figures.CorrectWarnings.summarize(), SmallTenantWork: work.summarize(), WorstSmallTenant: worst,
+		AccurateEstimates: c.accurateEstimates.Summarize(), WarnedRejections: c.warnedRejections.Summarize(),
+		CorrectWarnings: c.correctWarnings.Summarize(), SmallTenantWork: work.Summarize(), WorstSmallTenant: worst,
 	}
 }
 
 // computeFairShare returns the most that one of tenants, in ascending order of requests, gets in a max-min fair division of wattSeconds.
-func computeFairShare(tenants []*tenant, wattSeconds float64) (share float64) {
+func computeFairShare(tenants []tenant, wattSeconds float64) (share float64) {
 	for index, next := range tenants {
 		share = wattSeconds / float64(len(tenants)-index)
 		if next.requestedWattSeconds >= share {

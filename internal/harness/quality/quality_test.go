@@ -35,7 +35,7 @@ func TestOnlyTenantsFarBelowTheFairShareAreSmall(t *testing.T) {
 	// Of 350 finished watt-seconds, the fair share is (350 - 20 - 30 - 100) / 1 = 200.
 	for tenant, counts := range map[string]struct{ requested, finished int }{"a": {20, 5}, "b": {30, 30}, "c": {100, 0}, "d": {1000, 315}} {
 		for index := range counts.requested {
-			counter.AddTask(Task{Tenant: tenant, WattSeconds: 1, IsStandard: true, IsFinishedInTime: index < counts.finished})
+			counter.AddTask(Task{Tenant: tenant, WattSeconds: 1, Priority: "PRIORITY_STANDARD", IsFinishedInTime: index < counts.finished})
 		}
 	}
 	figures := counter.Summarize()

@@ -3,11 +3,13 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,7 +19,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-const catchUpTimeout = time.Minute
+const (
+	catchUpTimeout = time.Minute
+	// maxWallClockStep is half of the disagreement that the checker allows between two clocks.
+	maxWallClockStep = 500 * time.Millisecond
+)
 
 // Recorder is safe for concurrent use once its exported fields are set.
 type Recorder struct {
@@ -154,11 +160,64 @@ func (r *Recorder) waitUntilCurrent(ctx context.Context) error {
 	return nil
 }
 
+// checkWallClock returns an error if the wall clock has stepped, as it does after a suspension of the host. The
+// recorder's own times are monotonic and the cluster's follow the wall clock, so the checker would misjudge them.
+func (r *Recorder) checkWallClock() error {
+	now := time.Now()
+	if step := now.Round(0).Sub(r.StartTime) - now.Sub(r.StartTime); step.Abs() > maxWallClockStep {
+		return fmt.Errorf("this machine's wall clock stepped by %v during the run, so findings about times may be wrong by as much", step.Round(time.Millisecond))
+	}
+	return nil
+}
+
 // Close writes End and closes the history.
 func (r *Recorder) Close() error {
+	r.AddError(r.checkWallClock())
 	r.writerMutex.Lock()
 	defer r.writerMutex.Unlock()
 	writer := r.Writer
 	r.Writer = nil
 	return writer.Close(r.End)
+}
+
+// Simulator is a client of a cluster's simulator.
+type Simulator struct {
+	umbrav1.SimulatorServiceClient
+	Connection *grpc.ClientConn
+}
+
+// DialSimulator connects to config.SimulatorEndpoint as the operator.
+func DialSimulator(config *client.Config) (*Simulator, error) {
+	if config.SimulatorEndpoint == "" {
+		return nil, errors.New("the configuration has no simulator_endpoint")
+	}
+	address, err := client.ParseEndpoint(config.SimulatorEndpoint)
+	if err != nil {
+		return nil, fmt.Errorf("simulator_endpoint: %w", err)
+	}
+	tlsConfig, err := config.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		append(client.NewDialOptions(tlsConfig), grpc.WithDefaultCallOptions(client.NewTokenOption(config.SelectToken(""))))...)
+	if err != nil {
+		return nil, err
+	}
+	return &Simulator{umbrav1.NewSimulatorServiceClient(connection), connection}, nil
+}
+
+// RecordObservations records the simulator's meter samples and job events until ctx ends.
+// With a Tenant, it records only that tenant's events, and only the samples that exceed a limit.
+func (r *Recorder) RecordObservations(ctx context.Context, simulator *Simulator) {
+	stream, err := simulator.Observe(ctx, &umbrav1.ObserveRequest{JobEventTenant: r.Tenant, OnlyExcesses: r.Tenant != ""})
+	for err == nil {
+		var response *umbrav1.ObserveResponse
+		if response, err = stream.Recv(); err == nil {
+			r.WriteRecord(r.ConvertObservation(response))
+		}
+	}
+	if ctx.Err() == nil {
+		r.AddError(fmt.Errorf("observe the simulator: %w", err))
+	}
 }

@@ -2,7 +2,6 @@ package report
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,15 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-const (
-	// windowTolerance is how late a job may start and still have kept its reserved window.
-	windowTolerance = time.Second
-	// A tenant is ranked only with minTenantTasks tasks, below which its share is mostly chance.
-	minTenantTasks   = 20
-	worstTenantCount = 10
-	criticalPriority = "PRIORITY_CRITICAL"
-	standardPriority = "PRIORITY_STANDARD"
-)
+const worstTenantCount = 10
 
 // Guards are the figures that keep a good goodput or latency from hiding a bad service.
 type Guards struct {
@@ -51,6 +42,7 @@ type Guards struct {
 	RecomputedWattSeconds float64 `json:"recomputed_watt_seconds"`
 	// LostSecondsByFault is the run time that a job with state repeated after its cell was killed, by the fault's action.
 	LostSecondsByFault map[string]Distribution `json:"lost_seconds_by_fault"`
+	ExposureSeconds    Exposure                `json:"exposure_seconds"`
 }
 
 // Service is how well a group of tasks was served. Cancelled tasks are left out.
@@ -62,51 +54,17 @@ type Service struct {
 	Share                *float64 `json:"share"`
 }
 
-// fraction counts the cases that held among those that were tried.
-type fraction struct{ heldCount, triedCount float64 }
-
-func (f *fraction) add(hasHeld bool) {
-	if f.triedCount++; hasHeld {
-		f.heldCount++
-	}
-}
-
-func (f fraction) getShare() *float64 { return computeShare(f.heldCount, f.triedCount) }
-
 type guardCounts struct {
 	Guards
+	exposure                                                     exposureCounts
 	losses                                                       map[string]*samples
 	quality                                                      quality.Counter
-	total                                                        Service
-	tenants                                                      map[string]*Service
-	reserved, accepted, critical, windows                        fraction
+	reserved, windows                                            quality.Tally
 	decisions, moves, startDelays, rejectionNotices, checkpoints samples
 }
 
 func newGuardCounts() guardCounts {
-	return guardCounts{losses: map[string]*samples{}, tenants: map[string]*Service{}, Guards: Guards{
-		FirstOutcomes: map[string]int{}, FinalStates: map[string]int{},
-		GoodputByPriority: map[string]*Service{}, GoodputBySize: map[string]*Service{},
-	}}
-}
-
-func classifySize(milliwatts int64) string {
-	switch {
-	case milliwatts < 50_000:
-		return "1: under 50 W"
-	case milliwatts < 200_000:
-		return "2: 50 to 200 W"
-	case milliwatts < 900_000:
-		return "3: 200 to 900 W"
-	}
-	return "4: 900 W and more"
-}
-
-func getService(services map[string]*Service, key string) *Service {
-	if services[key] == nil {
-		services[key] = &Service{}
-	}
-	return services[key]
+	return guardCounts{losses: map[string]*samples{}, Guards: Guards{FirstOutcomes: map[string]int{}, FinalStates: map[string]int{}}}
 }
 
 // observeTask counts a task whose revision at the end of the run is last.
@@ -115,7 +73,7 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	revisions := task.Revisions[:slices.Index(task.Revisions, last)+1]
 	g.FirstOutcomes[first.Decision.Outcome]++
 	g.FinalStates[last.GetStateAt(end)]++
-	g.reserved.add(len(first.Reservation) > 0)
+	g.reserved.Add(len(first.Reservation) > 0, 1)
 	g.decisions.add(float64(last.Decision.Version))
 	g.moves.add(float64(last.MoveCount))
 	g.observeCheckpointAges(revisions, request)
@@ -132,26 +90,14 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	startTime := g.observeWaiting(task, revisions, end)
 	isFinishedInTime := last.State == history.StateSucceeded && last.FinishedAt <= request.Deadline
 	wasAccepted := slices.ContainsFunc(revisions, func(revision *history.Revision) bool { return revision.Decision.IsAccepting() })
-	if wasAccepted && (last.IsFinished() || request.Deadline <= end) {
-		if g.accepted.add(isFinishedInTime); request.Priority == criticalPriority {
-			g.critical.add(isFinishedInTime)
-		}
-	}
 	wattSeconds := float64(request.Power) / 1000 * request.Duration.Seconds()
 	g.quality.AddTask(quality.Task{
-		Tenant: task.Tenant, WattSeconds: wattSeconds, IsStandard: request.Priority == standardPriority, Duration: request.Duration, Deadline: request.Deadline,
+		Tenant: task.Tenant, WattSeconds: wattSeconds, Priority: request.Priority, PowerMilliwatts: request.Power, Duration: request.Duration, Deadline: request.Deadline,
 		DecidedAt: first.Time, WindowStart: first.Decision.WindowStart, IsDeferred: first.Decision.Outcome == history.OutcomeDeferred,
 		IsReserved: first.Decision.IsReserved, IsUnlikely: first.Decision.IsUnlikely, IsRejectedInitially: first.State == history.StateRejected,
 		StartedAt: startTime, HasStarted: startTime != history.Never, IsRejected: last.State == history.StateRejected,
-		IsFinishedInTime: isFinishedInTime, IsOpen: !last.IsFinished() && request.Deadline > end,
+		WasAccepted: wasAccepted, IsFinishedInTime: isFinishedInTime, IsOpen: !last.IsFinished() && request.Deadline > end,
 	})
-	for _, service := range []*Service{&g.total, getService(g.tenants, task.Tenant),
-		getService(g.GoodputByPriority, request.Priority), getService(g.GoodputBySize, classifySize(request.Power))} {
-		service.Tasks++
-		if service.RequestedWattSeconds += wattSeconds; isFinishedInTime {
-			service.FinishedWattSeconds += wattSeconds
-		}
-	}
 }
 
 // observeWaiting counts what happened while the task had no instance, and returns when it got one, or history.Never.
@@ -171,9 +117,9 @@ func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Re
 	var countedVersion uint64
 	for _, revision := range revisions {
 		decision := revision.Decision
-		due := decision.WindowStart + windowTolerance
+		due := decision.WindowStart + quality.WindowTolerance
 		if decision.Outcome == history.OutcomeDeferred && decision.IsReserved && decision.Version > countedVersion && revision.Time < startTime && due <= end {
-			g.windows.add(startTime <= due)
+			g.windows.Add(startTime <= due, 1)
 		}
 		countedVersion = decision.Version
 	}
@@ -198,23 +144,21 @@ func (g *guardCounts) observeCheckpointAges(revisions []*history.Revision, reque
 func (g *guardCounts) summarize() Guards {
 	guards := g.Guards
 	guards.Figures = g.quality.Summarize()
-	guards.ReservedShare, guards.WindowsKeptShare = g.reserved.getShare(), g.windows.getShare()
-	guards.AcceptedFinishShare, guards.CriticalFinishShare = g.accepted.getShare(), g.critical.getShare()
+	guards.ReservedShare, guards.WindowsKeptShare = getShare(g.reserved), getShare(g.windows)
+	guards.AcceptedFinishShare, guards.CriticalFinishShare = getShare(g.quality.Accepted), getShare(g.quality.Critical)
 	guards.DecisionsPerTask, guards.MovesPerTask = g.decisions.summarize(), g.moves.summarize()
 	guards.TimeToStartSeconds, guards.RejectionNoticeSeconds = g.startDelays.summarize(), g.rejectionNotices.summarize()
 	guards.CheckpointAgeSeconds = g.checkpoints.summarize()
+	guards.ExposureSeconds = g.exposure.summarize()
 	guards.LostSecondsByFault = map[string]Distribution{}
 	for action, losses := range g.losses {
 		guards.LostSecondsByFault[action] = losses.summarize()
 	}
-	for _, services := range []map[string]*Service{g.tenants, g.GoodputByPriority, g.GoodputBySize} {
-		for service := range maps.Values(services) {
-			service.Share = computeShare(service.FinishedWattSeconds, service.RequestedWattSeconds)
-		}
-	}
+	guards.GoodputByPriority, guards.GoodputBySize = convertGroups(g.quality.ByPriority), convertGroups(g.quality.BySize)
 	ranked := []*Service{}
-	for tenant, service := range g.tenants {
-		if service.Tenant = tenant; service.Tasks >= minTenantTasks && service.Share != nil {
+	for tenant, service := range convertGroups(g.quality.ByTenant) {
+		service.Tenant = tenant
+		if service.Tasks >= quality.MinRankedTasks && service.Share != nil {
 			ranked = append(ranked, service)
 		}
 	}
@@ -223,4 +167,14 @@ func (g *guardCounts) summarize() Guards {
 	})
 	guards.WorstTenants = ranked[:min(len(ranked), worstTenantCount)]
 	return guards
+}
+
+func getShare(tally quality.Tally) *float64 { return computeShare(tally.HeldWeight, tally.Weight) }
+
+func convertGroups(groups quality.Groups) map[string]*Service {
+	services := map[string]*Service{}
+	for name, work := range groups {
+		services[name] = &Service{Tasks: work.Count, RequestedWattSeconds: work.Weight, FinishedWattSeconds: work.HeldWeight, Share: getShare(work)}
+	}
+	return services
 }

@@ -90,7 +90,8 @@ func (l *answerLog) findLongestGap() time.Duration {
 			if entry.hasAnswer || waitingCount == 0 {
 				gap = 0
 			}
-			if waitingCount += entry.waitingChange; waitingCount > 0 {
+			waitingCount += entry.waitingChange
+			if waitingCount > 0 {
 				gap += time.Millisecond
 				longest = max(longest, gap)
 			}

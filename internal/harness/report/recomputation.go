@@ -37,9 +37,7 @@ func findSaveTime(task *history.Task, revisions []*history.Revision, epoch uint6
 		return findEventTime(task, revisions[0].Time, func(event *history.JobEvent) bool { return event.Kind == history.JobStarted && event.Epoch == epoch })
 	}
 	recorder := revisions[slices.IndexFunc(revisions, func(revision *history.Revision) bool { return revision.GetResumePoint().Version == surviving })]
-	return findEventTime(task, recorder.Time, func(event *history.JobEvent) bool {
-		return event.Kind == history.JobCaptured && event.Version == surviving
-	})
+	return findCaptureTime(task, surviving, recorder.Time)
 }
 
 // isNewResumePoint reports whether revision adds a checkpoint or a recovery point to previous.
@@ -100,11 +98,14 @@ func isKilledBy(task *history.Task, revision *history.Revision, fault history.Fa
 // sumReservedWork returns the watt-seconds of during, by the reservation that was current at each time before the last revision.
 func sumReservedWork(revisions []*history.Revision, during history.Interval) (wattSeconds float64) {
 	for index, revision := range revisions[:len(revisions)-1] {
-		for _, segment := range revision.Reservation {
-			start := max(segment.Start, revision.Time, during.Start)
-			end := min(segment.End, revisions[index+1].Time, during.End)
-			wattSeconds += float64(segment.Power) / 1000 * max(0, end-start).Seconds()
-		}
+		wattSeconds += sumSegmentWork(revision.Reservation, history.Interval{Start: max(revision.Time, during.Start), End: min(revisions[index+1].Time, during.End)})
+	}
+	return wattSeconds
+}
+
+func sumSegmentWork(segments []history.Segment, during history.Interval) (wattSeconds float64) {
+	for _, segment := range segments {
+		wattSeconds += float64(segment.Power) / 1000 * max(0, min(segment.End, during.End)-max(segment.Start, during.Start)).Seconds()
 	}
 	return wattSeconds
 }

@@ -135,6 +135,7 @@ func (b *builder) ObserveTask(task *history.Task) {
 			line.FinishedAt = new(last.FinishedAt.Seconds())
 		}
 		b.guards.observeTask(task, last, end, b.run.Faults)
+		b.guards.exposure.observeTask(task, b.run)
 		b.observeEvacuatedTask(task)
 	}
 	if b.tasksErr == nil {
@@ -155,7 +156,7 @@ func (b *builder) finishReport() {
 	report := &b.report
 	report.DecisionLatency = b.answers.summarizeLatency()
 	report.MaxUnavailableSeconds = b.answers.findLongestGap().Seconds()
-	report.GoodputWattSeconds, report.Guards = b.guards.total.FinishedWattSeconds, b.guards.summarize()
+	report.GoodputWattSeconds, report.Guards = b.guards.quality.FinishedWattSeconds, b.guards.summarize()
 	report.Goodput = computeShare(report.GoodputWattSeconds, report.GoodputBoundWattSeconds)
 	report.LimitSteps = b.summarizeLimitSteps()
 }

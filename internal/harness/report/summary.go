@@ -91,7 +91,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 func (r *Report) WriteFindings(output io.Writer) {
 	printedCounts := map[history.Rule]int{}
 	for _, finding := range slices.Concat(r.Violations, r.Anomalies) {
-		if printedCounts[finding.Rule]++; printedCounts[finding.Rule] <= maxPrintedFindingsPerRule {
+		printedCounts[finding.Rule]++
+		if printedCounts[finding.Rule] <= maxPrintedFindingsPerRule {
 			fmt.Fprintf(output, "  [%d of %d] %s\n", printedCounts[finding.Rule], r.FindingCounts[finding.Rule], finding)
 		}
 	}

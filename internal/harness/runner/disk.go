@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/history"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -62,7 +62,7 @@ func (s *faultSet) copyDisk(ctx context.Context, process *devcluster.Process, ro
 }
 
 func restoreDisk(process *devcluster.Process, rollback *activeFault) error {
-	if err := checkpoint.RemoveTree(process.DataDirectory); err != nil {
+	if err := filetree.Remove(process.DataDirectory); err != nil {
 		return err
 	}
 	return os.Rename(getCopyPath(process, rollback), process.DataDirectory)

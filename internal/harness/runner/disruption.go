@@ -71,7 +71,8 @@ func (r *run) playDisruptions(ctx context.Context) {
 			degradedCtx, cancel := context.WithCancel(ctx)
 			earlier := recoveries[event.Cell]
 			recoveries[event.Cell] = func() {
-				if cancel(); earlier != nil {
+				cancel()
+				if earlier != nil {
 					earlier()
 				}
 			}
@@ -141,7 +142,8 @@ func (r *run) resolveTarget(target, leader string, move fault.Move) []*devcluste
 		names[0] = move.TargetCell
 	case scenario.TargetLeader, scenario.TargetFollower:
 		followers := slices.DeleteFunc(slices.Clone(r.shards[0]), func(name string) bool { return name == leader })
-		if names[0] = leader; len(followers) > 0 && (leader == "" || target == scenario.TargetFollower) {
+		names[0] = leader
+		if len(followers) > 0 && (leader == "" || target == scenario.TargetFollower) {
 			names[0] = followers[max(0, slices.IndexFunc(followers, func(name string) bool { return !r.faults.isAffected(name) }))]
 		} else if target == scenario.TargetFollower {
 			names = nil

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -94,7 +94,7 @@ func (s *faultSet) begin(ctx context.Context, event *scenario.Fault, processes [
 		}
 		switch event.Action {
 		case scenario.ActionWipe:
-			return checkpoint.RemoveTree(process.DataDirectory)
+			return filetree.Remove(process.DataDirectory)
 		case scenario.ActionCorrupt:
 			return corruptDisk(process)
 		case scenario.ActionRollback:
@@ -194,7 +194,8 @@ func (s *faultSet) healAll(ctx context.Context) {
 // recordFault writes a fault of processes that ends now.
 func (s *faultSet) recordFault(record history.Fault, processes ...*devcluster.Process) {
 	for _, process := range processes {
-		if record.Nodes = append(record.Nodes, process.Cells...); process.Role == devcluster.RoleServer {
+		record.Nodes = append(record.Nodes, process.Cells...)
+		if process.Role == devcluster.RoleServer {
 			record.Nodes = append(record.Nodes, process.Name)
 		}
 	}

@@ -48,13 +48,16 @@ func (l *load) sendEvents(ctx context.Context) error {
 	// Without a deadline of its own, a call would give up after the client's retry timeout.
 	callCtx, cancel := context.WithDeadline(ctx, l.StartTime.Add(l.End.Time+time.Hour))
 	context.AfterFunc(ctx, cancel)
-	return l.visitEvents(func(event scenario.Event) bool {
+	for event, err := range scenario.ReadEvents(l.ScenarioPath) {
+		if err != nil {
+			return err
+		}
 		if _, isEnd := event.(*scenario.End); isEnd && l.EndsWhenIdle {
 			l.End.Time = l.waitUntilIdle(ctx, event.GetTime())
-			return false
+			break
 		}
 		if !l.sleepUntil(ctx, event.GetTime()) {
-			return false
+			break
 		}
 		switch event := event.(type) {
 		case *scenario.Submit:
@@ -66,8 +69,8 @@ func (l *load) sendEvents(ctx context.Context) error {
 		case *scenario.Quota:
 			l.startCall(func() { l.setQuota(callCtx, event) })
 		}
-		return true
-	})
+	}
+	return nil
 }
 
 // waitUntilIdle returns the time at which every task had finished, or latest if that came first.
@@ -77,7 +80,8 @@ func (l *load) waitUntilIdle(ctx context.Context, latest time.Duration) time.Dur
 	for l.sleepUntil(ctx, l.GetTime()+idlePollInterval) {
 		isIdle := l.openCallCount.Load() == 0
 		for task, err := range l.Operator.ListTasks(ctx, nil) {
-			if isIdle = isIdle && err == nil && new(l.ConvertStatus(task)).IsFinished(); !isIdle {
+			isIdle = isIdle && err == nil && new(l.ConvertStatus(task)).IsFinished()
+			if !isIdle {
 				break
 			}
 		}

@@ -170,6 +170,19 @@ func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *recording.
 func TestOverloadWithImmediateRetries(t *testing.T) {
 	// With one thread a server, the flood can exceed the cluster's capacity on any host.
 	t.Setenv("GOMAXPROCS", "1")
+	// Other tests may leave the host after the capacity is measured, and the flood then is no overload. Every check applies to such a run too.
+	const maxRunCount = 3
+	wasOverloaded := false
+	for index := 0; index < maxRunCount && !wasOverloaded && !t.Failed(); index++ {
+		t.Run(fmt.Sprint("run ", index), func(t *testing.T) { wasOverloaded = playOverload(t) })
+	}
+	if !wasOverloaded && !t.Failed() {
+		t.Errorf("nearly all requests were decided in each of %d runs, expected an overload", maxRunCount)
+	}
+}
+
+// playOverload reports whether the flood exceeded what the cluster decided.
+func playOverload(t *testing.T) (wasOverloaded bool) {
 	cluster := clustertest.Start(t, devcluster.NewShape(3, 2))
 	hardware, err := recording.DialSimulator(cluster.Config)
 	require.NoError(t, err)
@@ -195,8 +208,8 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 	}
 	offeredCount, decidedCount, end := <-offered, f.decidedCount.Load(), time.Now()
 	t.Logf("capacity %.0f/s; offered %d, decided %d, retried %d", capacity, offeredCount, decidedCount, f.retriedCount.Load())
-	if decidedCount == 0 || decidedCount > offeredCount*9/10 {
-		t.Errorf("%d of %d requests were decided during the overload, expected some but not nearly all", decidedCount, offeredCount)
+	if decidedCount == 0 {
+		t.Errorf("none of %d requests was decided during the overload", offeredCount)
 	}
 	if share := float64(decidedCount) / overloadDuration.Seconds() / capacity; *longFlag && share < minOverloadThroughput {
 		t.Errorf("the overload left %.2f of the capacity, expected at least %.2f", share, minOverloadThroughput)
@@ -222,6 +235,7 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 			t.Errorf("%s worked on %.0f submissions at once, expected %d to %d", endpoint, peakCount, floodBatchSize, maxSubmissionsInProgress)
 		}
 	}
+	return decidedCount <= offeredCount*9/10
 }
 
 func readGauge(t *testing.T, config *client.Config, endpoint, name string) (value float64) {

@@ -31,11 +31,7 @@ const (
 
 // listProcessPrograms returns programs that save nothing for a resume. SQLite is nearly always within a transaction.
 func listProcessPrograms() (programs []program) {
-	fileNames := []string{compiledProgram, "pipeline.sh", "threads.py", "xz.sh", "sqlite.py"}
-	if hasFewCores() { // All of them would not reach their first checkpoints before the faults.
-		fileNames = fileNames[:1]
-	}
-	for _, fileName := range fileNames {
+	for _, fileName := range []string{compiledProgram, "pipeline.sh", "threads.py", "xz.sh", "sqlite.py"} {
 		name, _, _ := strings.Cut(fileName, ".")
 		programs = append(programs, program{name + "-process", fileName, map[string]string{
 			"STEP_COUNT": fmt.Sprint(processStepCount), "STEP_SECONDS": fmt.Sprint(programStepSeconds), "JOURNAL_MODE": "DELETE",
@@ -73,7 +69,8 @@ func (p program) runOnHost(t *testing.T, inputDirectory string) *programResult {
 }
 
 func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
-	runInParallelOnManyCores(t)
+	require.ManyCores(t)
+	t.Parallel()
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))

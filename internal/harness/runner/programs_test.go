@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -244,17 +243,9 @@ func expectSameOutputs(t *testing.T, p program, undisturbed *programResult, dist
 	}
 }
 
-// hasFewCores reports whether the programs of one test can fill the host's cores.
-func hasFewCores() bool { return runtime.NumCPU() < 8 }
-
-func runInParallelOnManyCores(t *testing.T) {
-	if !hasFewCores() {
-		t.Parallel()
-	}
-}
-
 func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
-	runInParallelOnManyCores(t)
+	require.ManyCores(t)
+	t.Parallel()
 	programRun{
 		serverCount: 3, endSeconds: timeoutSeconds,
 		starts: []programStart{{0, "p0-c0"}, {0.5, "p1-c0"}, {1, "p2-c0"}},

@@ -15,7 +15,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/harness/report"
@@ -101,25 +102,13 @@ func (r *run) readScenario() (err error) {
 		return err
 	}
 	r.End.Time = r.outline.EndTime
-	return r.visitEvents(func(event scenario.Event) bool {
+	for event, err := range scenario.ReadEvents(r.ScenarioPath) {
+		if err != nil {
+			return err
+		}
 		switch event.(type) {
 		case *scenario.Fault, *scenario.Degrade, *scenario.Recover:
 			r.disruptions = append(r.disruptions, event)
-		}
-		return true
-	})
-}
-
-// visitEvents streams the scenario's events to visit until it returns false.
-func (r *run) visitEvents(visit func(scenario.Event) bool) error {
-	reader, err := scenario.Open(r.ScenarioPath)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for event, err := range reader.Events() {
-		if err != nil || !visit(event) {
-			return err
 		}
 	}
 	return nil
@@ -178,7 +167,7 @@ func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 		if r.cluster != nil {
 			r.cluster.Stop()
 		}
-		if err := errors.Join(checkpoint.RemoveTree(fleetDirectory), checkpoint.RemoveTree(directory)); err != nil {
+		if err := errors.Join(filetree.Remove(fleetDirectory), filetree.Remove(directory)); err != nil {
 			r.printNote("cannot remove the cluster's data: %v", err)
 		}
 	})
@@ -240,10 +229,7 @@ func (r *run) play(ctx context.Context) error {
 // sleepUntil reports whether the time of the run reached at before ctx ended.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
 	if delay := at - r.GetTime(); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		return wait.Sleep(ctx, delay)
 	}
 	return ctx.Err() == nil
 }

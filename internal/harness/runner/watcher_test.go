@@ -14,8 +14,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
@@ -195,7 +195,7 @@ func TestWatcherResumesOnLaggingServerWithoutGapOrRepetition(t *testing.T) {
 		{"isolation", func() { setState(fault.State{BlockInbound: true, BlockOutbound: true, ReachableHost: observerHost}) }, func() { setState(fault.State{}) }},
 		{"stalled disk", func() { setState(fault.State{SyncDelay: time.Hour}) }, func() { setState(fault.State{}) }},
 		{"empty disk", lagging.Kill, func() {
-			require.NoError(t, checkpoint.RemoveTree(lagging.DataDirectory))
+			require.NoError(t, filetree.Remove(lagging.DataDirectory))
 			require.NoError(t, lagging.Start(t.Context()))
 		}},
 	}

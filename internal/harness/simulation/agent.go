@@ -76,9 +76,9 @@ func (a *agent) advance() {
 
 // session is an agent's stream to one server.
 type session struct {
-	send    func(*agentpb.SessionRequest)
-	close   func()
-	heardAt time.Duration
+	send          func(*agentpb.SessionRequest)
+	close         func()
+	lastMessageAt time.Duration
 	// clockOffset comes from the least delayed response.
 	clockOffset int64
 }
@@ -90,7 +90,7 @@ func (a *agent) openSession(target *server) {
 		target = world.DrawOne(w.World, w.servers...)
 	}
 	w.Logf("%s: connects to %s", c.name, target.name)
-	s := &session{heardAt: w.Now()}
+	s := &session{lastMessageAt: w.Now()}
 	s.send, s.close = w.connectSession(c, target, func(response *agentpb.SessionResponse) {
 		a.Run(func() {
 			if a.session == s {
@@ -114,7 +114,7 @@ func (a *agent) closeSession() {
 }
 
 func (a *agent) maintainSession() {
-	if a.session != nil && a.fleet.Now()-a.session.heardAt < sessionTimeout {
+	if a.session != nil && a.fleet.Now()-a.session.lastMessageAt < sessionTimeout {
 		a.session.send(&agentpb.SessionRequest{})
 		return
 	}
@@ -133,7 +133,7 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 		}
 		return
 	}
-	a.session.heardAt = a.fleet.Now()
+	a.session.lastMessageAt = a.fleet.Now()
 	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
 	a.core.SetClockOffset(a.session.clockOffset)
 	for _, update := range response.Updates {

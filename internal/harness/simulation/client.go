@@ -140,7 +140,8 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 
 // submitRequest creates a task without a group.
 func (w *fleetWorkload) submitRequest(r *request) {
-	if r.spec = w.drawSpec(); w.DrawPercent(25) {
+	r.spec = w.drawSpec()
+	if w.DrawPercent(25) {
 		pinned := world.DrawOne(w.World, w.cells...)
 		r.spec.Platforms = []string{pinned.platform}
 	}

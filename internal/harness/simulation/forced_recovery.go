@@ -25,7 +25,8 @@ func (w *recoveryWorkload) startLoad() []fault {
 	repair := w.blockLinks(func(from, to string) bool { return from == chosen.name || to == chosen.name })
 	w.RunUntil(w.Now()+w.DrawDuration(500*time.Millisecond, 2*time.Second), nil)
 	for index, s := range servers {
-		if s.crash(true); index >= len(servers)/2 {
+		s.crash(true)
+		if index >= len(servers)/2 {
 			s.storage = newStorage(w.World)
 		}
 		s.hasAbandonedHistory = s != chosen

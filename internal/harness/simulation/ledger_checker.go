@@ -97,7 +97,8 @@ func (l *ledgerChecker) applyEntry(data []byte) {
 
 func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	c := l.cluster
-	if l.sequence++; transaction.Sequence != l.sequence || transaction.Time < l.time && (!transaction.RewindsTime || c.wrongTimeUntil == 0) {
+	l.sequence++
+	if transaction.Sequence != l.sequence || transaction.Time < l.time && (!transaction.RewindsTime || c.wrongTimeUntil == 0) {
 		c.Failf("order: transaction %d at %d follows %d at %d", transaction.Sequence, transaction.Time, l.sequence-1, l.time)
 	}
 	l.time, l.transactions = transaction.Time, append(l.transactions, transaction)

@@ -126,7 +126,8 @@ func (r *replica) dispatchOutput() {
 		r.sendSnapshot(name)
 	}
 	if r.write == nil {
-		if r.write = r.TakeWrite(); r.write != nil {
+		r.write = r.TakeWrite()
+		if r.write != nil {
 			r.server.process.Schedule(r.server.drawSyncDelay(), r.completeWrite)
 		}
 	}
@@ -198,7 +199,8 @@ func (r *replica) TakeEvents() []consensus.Event {
 		case consensus.EventSnapshot:
 			r.server.cluster.counters["snapshots installed"]++
 			r.isAbandoned = false
-			if r.appliedIndex = event.Index; r.staged.position != event.Position {
+			r.appliedIndex = event.Index
+			if r.staged.position != event.Position {
 				r.server.cluster.Failf("snapshot: %s must install %+v but has staged %+v", r.name, event.Position, r.staged.position)
 			}
 		}
@@ -208,7 +210,8 @@ func (r *replica) TakeEvents() []consensus.Event {
 
 func (r *replica) checkEntry(event consensus.Event) {
 	c, g := r.server.cluster, r.group
-	if r.appliedIndex++; event.Index != r.appliedIndex {
+	r.appliedIndex++
+	if event.Index != r.appliedIndex {
 		c.Failf("order: %s delivered index %d, expected %d", r.name, event.Index, r.appliedIndex)
 		return
 	}
@@ -232,7 +235,8 @@ func (r *replica) checkLeadership(event consensus.Event) {
 	} else if event.Leader != "" {
 		g.leaders[event.Term] = event.Leader
 	}
-	if r.readyTerm = 0; event.Ready {
+	r.readyTerm = 0
+	if event.Ready {
 		r.readyTerm = event.Term
 		c.counters["leaders ready"]++
 		if g.entries[r.appliedIndex-firstIndex].Term != event.Term {

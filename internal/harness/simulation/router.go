@@ -70,7 +70,7 @@ func (w *fleetWorkload) runOnServer(view *directory.View, call func(context.Cont
 		ForEach:          visitInOrder,
 	}
 	for shard := range view.ShardCount {
-		router.RecordProbe(shard, &shardpb.QueryResult{HasSchedulableCell: w.DrawPercent(70)})
+		router.RecordProbe(shard, &shardpb.QueryResult{PressurePermille: world.DrawOne[int64](w.World, -1000, -200, 0, 500), MaxCellPower: world.DrawOne[int64](w.World, 0, 500_000, 2_000_000, 2_000_000)})
 	}
 	transport.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
 		transport.suspend = suspend
@@ -140,7 +140,8 @@ func (w *fleetWorkload) moveSlots() {
 			return nil
 		}
 		mover := &submission.SlotMover{Router: router, IsLeader: func() bool { return true }, EndMove: endMove, Logger: slog.New(slog.DiscardHandler)}
-		if mover.CopyRequestIDs(ctx); len(w.getLatestView().PreviousSlots) > 0 {
+		mover.CopyRequestIDs(ctx)
+		if len(w.getLatestView().PreviousSlots) > 0 {
 			w.Failf("the move to slot table %d was not completed", view.SlotTableVersion+1)
 		}
 	})

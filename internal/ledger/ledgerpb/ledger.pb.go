@@ -3270,8 +3270,10 @@ type Agent struct {
 	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
 	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
 	ProtocolVersion uint32 `protobuf:"varint,90,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by a StorageReport: the unpacked images and directories that jobs use, which no object reserves.
+	UnpackedBytes int64 `protobuf:"varint,100,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
@@ -3381,6 +3383,13 @@ func (x *Agent) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *Agent) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
+}
+
 // Telemetry is the last publication for a cell, without its forecast.
 type Telemetry struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -3405,10 +3414,8 @@ type Telemetry struct {
 	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	// The limits of this publication, while an oscillation keeps Cell.limits below them.
-	PublishedLimits []*LimitStep `protobuf:"bytes,22,rep,name=published_limits,json=publishedLimits,proto3" json:"published_limits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -3558,13 +3565,6 @@ func (x *Telemetry) GetHandoverCount() uint64 {
 		return x.HandoverCount
 	}
 	return 0
-}
-
-func (x *Telemetry) GetPublishedLimits() []*LimitStep {
-	if x != nil {
-		return x.PublishedLimits
-	}
-	return nil
 }
 
 // LimitStep holds from start until the next step.
@@ -4334,7 +4334,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xa9\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd0\x03\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4347,7 +4347,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
-	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\"\xaf\x05\n" +
+	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xeb\x04\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4373,8 +4374,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
 	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
 	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
-	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x12B\n" +
-	"\x10published_limits\x18\x16 \x03(\v2\x17.umbra.ledger.LimitStepR\x0fpublishedLimits\"K\n" +
+	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
@@ -4559,14 +4559,13 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	31, // 54: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
 	32, // 55: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
 	18, // 56: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	34, // 57: umbra.ledger.Telemetry.published_limits:type_name -> umbra.ledger.LimitStep
-	36, // 58: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	36, // 59: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	36, // 57: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	36, // 58: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

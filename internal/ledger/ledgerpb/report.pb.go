@@ -165,6 +165,8 @@ type Report struct {
 	//	*Report_Inventory
 	//	*Report_Sensor
 	//	*Report_Disk
+	//	*Report_Storage
+	//	*Report_RestoreWait
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -295,6 +297,24 @@ func (x *Report) GetDisk() *DiskReport {
 	return nil
 }
 
+func (x *Report) GetStorage() *StorageReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Storage); ok {
+			return x.Storage
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetRestoreWait() *RestoreWaitReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_RestoreWait); ok {
+			return x.RestoreWait
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -335,6 +355,14 @@ type Report_Disk struct {
 	Disk *DiskReport `protobuf:"bytes,40,opt,name=disk,proto3,oneof"`
 }
 
+type Report_Storage struct {
+	Storage *StorageReport `protobuf:"bytes,100,opt,name=storage,proto3,oneof"`
+}
+
+type Report_RestoreWait struct {
+	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -353,6 +381,56 @@ func (*Report_Sensor) isReport_Kind() {}
 
 func (*Report_Disk) isReport_Kind() {}
 
+func (*Report_Storage) isReport_Kind() {}
+
+func (*Report_RestoreWait) isReport_Kind() {}
+
+// RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
+// its resume point. It is repeated while that holds. Without it, the instance may be running.
+type RestoreWaitReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreWaitReport) Reset() {
+	*x = RestoreWaitReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreWaitReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreWaitReport) ProtoMessage() {}
+
+func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
+func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreWaitReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
 // DiskReport begins or ends the quarantine of a cell whose disk fails its probes.
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -364,7 +442,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +454,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +467,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -397,6 +475,51 @@ func (x *DiskReport) GetFault() string {
 		return x.Fault
 	}
 	return ""
+}
+
+// StorageReport changes Agent.unpacked_bytes.
+type StorageReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnpackedBytes int64                  `protobuf:"varint,1,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageReport) Reset() {
+	*x = StorageReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageReport) ProtoMessage() {}
+
+func (x *StorageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
+func (*StorageReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StorageReport) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
 }
 
 // SensorReport changes Agent.sensor_lost.
@@ -409,7 +532,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +544,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +557,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -458,7 +581,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +593,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +606,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -519,7 +642,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +654,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +667,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetCell() string {
@@ -584,7 +707,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +719,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +732,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -687,7 +810,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +822,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +835,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -805,7 +928,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +940,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +953,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -869,7 +992,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1004,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1017,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -945,7 +1068,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1080,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1093,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -999,7 +1122,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1134,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1147,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1056,7 +1179,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1191,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1204,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1124,7 +1247,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbc\x04\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbb\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1137,11 +1260,17 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
 	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
 	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
-	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04diskB\x06\n" +
-	"\x04kind\"\"\n" +
+	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x127\n" +
+	"\astorage\x18d \x01(\v2\x1b.umbra.ledger.StorageReportH\x00R\astorage\x12D\n" +
+	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWaitB\x06\n" +
+	"\x04kind\"G\n" +
+	"\x11RestoreWaitReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
-	"\x05fault\x18\x01 \x01(\tR\x05fault\"\"\n" +
+	"\x05fault\x18\x01 \x01(\tR\x05fault\"6\n" +
+	"\rStorageReport\x12%\n" +
+	"\x0eunpacked_bytes\x18\x01 \x01(\x03R\runpackedBytes\"\"\n" +
 	"\fSensorReport\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
@@ -1214,57 +1343,62 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*DiskReport)(nil),           // 3: umbra.ledger.DiskReport
-	(*SensorReport)(nil),         // 4: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 5: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 6: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 7: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 8: umbra.ledger.ExitReport
-	(*MoveFailureReport)(nil),    // 9: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 10: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 11: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 12: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 13: umbra.ledger.StoredVersion
-	(*Agent)(nil),                // 14: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 15: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 16: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 17: umbra.ledger.EngineFault
+	(*RestoreWaitReport)(nil),    // 3: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 4: umbra.ledger.DiskReport
+	(*StorageReport)(nil),        // 5: umbra.ledger.StorageReport
+	(*SensorReport)(nil),         // 6: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 7: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 8: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 9: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 10: umbra.ledger.ExitReport
+	(*MoveFailureReport)(nil),    // 11: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 12: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 13: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 14: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 15: umbra.ledger.StoredVersion
+	(*Agent)(nil),                // 16: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 17: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 18: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 19: umbra.ledger.EngineFault
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	14, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	16, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	5,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	7,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	8,  // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	9,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	10, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	11, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	12, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	4,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	3,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	1,  // 11: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 12: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	15, // 13: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	6,  // 14: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	16, // 15: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 16: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	15, // 17: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	6,  // 18: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	17, // 19: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 20: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 21: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	13, // 22: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	15, // 23: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	9,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	10, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	11, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	12, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	13, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	14, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	6,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	4,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	5,  // 11: umbra.ledger.Report.storage:type_name -> umbra.ledger.StorageReport
+	3,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	1,  // 13: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 14: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 15: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	17, // 16: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	8,  // 17: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	18, // 18: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 19: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	17, // 20: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	8,  // 21: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	19, // 22: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	18, // 23: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 24: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	15, // 25: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	17, // 26: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1283,6 +1417,8 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Inventory)(nil),
 		(*Report_Sensor)(nil),
 		(*Report_Disk)(nil),
+		(*Report_Storage)(nil),
+		(*Report_RestoreWait)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1290,7 +1426,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,11 @@ func (g *Graph) Observe(change *ledger.Change) {
 			id, _ := strconv.ParseUint(suffix, 10, 64)
 			g.observeMarker(id)
 		}
+		if setting.Old.GetKey() == ledger.ReconcilingKey {
+			for id := range g.unfinishedCounts {
+				g.reviews.Insert(id)
+			}
+		}
 	}
 }
 
@@ -222,7 +227,7 @@ func (g *Graph) Tick(now int64) {
 
 func (g *Graph) reviewConsumer(now int64, task *ledgerpb.Task) {
 	isReady := g.unfinishedCounts[task.Id] == 0 && !lifecycle.IsAwaitingApproval(task)
-	if isReady || g.FindFailedProducer(task) != "" {
+	if !g.state.MayAdoptData(task) && (isReady || g.FindFailedProducer(task) != "") {
 		g.decider.ReviewBlockedTask(now, task)
 	}
 }

@@ -7,6 +7,11 @@
 // The package is pure. Times are milliseconds, power is watts, and work is watt-milliseconds.
 package fluid
 
+import (
+	"maps"
+	"slices"
+)
+
 // Amount is the size of one or more requests.
 type Amount struct{ Power, Work int64 }
 
@@ -30,29 +35,79 @@ type Supply struct {
 	// changes maps a time to the change of power, and to that change multiplied by the time.
 	// The products overflow, but the differences that measure takes of them are exact.
 	changes sumTree
-	now     int64
+	// The tree has no change up to prunedAt.
+	now, prunedAt int64
+	// pending holds the changes that are not yet in the tree. A platform's tree is rarely in
+	// the processor's cache, so many updates together cost little more than one.
+	pending []supplyChange
+	// pendingIndexes finds most pending changes by a hash of their time. In a busy fleet, many have the same.
+	pendingIndexes [256]uint8
+	// batch is nil unless it sums, by time, the changes that wait for EndBatch.
+	batch map[int64]int64
 }
+
+type supplyChange struct{ time, power int64 }
+
+const maxPendingChanges = 128
 
 // AddChange changes the free power by power from time on. It ignores a time that has passed.
 func (s *Supply) AddChange(time, power int64) {
-	if time > s.now && power != 0 {
-		s.changes.add(time, Amount{power, power * time})
+	if time <= s.now || power == 0 {
+		return
+	}
+	if s.batch != nil {
+		s.batch[time] += power
+		return
+	}
+	slot := &s.pendingIndexes[uint64(time)*0x9e3779b97f4a7c15>>56]
+	if int(*slot) < len(s.pending) && s.pending[*slot].time == time {
+		s.pending[*slot].power += power
+		return
+	}
+	*slot = uint8(len(s.pending))
+	s.pending = append(s.pending, supplyChange{time, power})
+	if len(s.pending) == maxPendingChanges {
+		s.applyPending()
+	}
+}
+
+// BeginBatch defers the effect of AddChange until EndBatch, which is faster for many changes in random order.
+func (s *Supply) BeginBatch() { s.batch = map[int64]int64{} }
+
+// EndBatch applies the changes since BeginBatch.
+func (s *Supply) EndBatch() {
+	batch := s.batch
+	s.batch = nil
+	for _, time := range slices.Sorted(maps.Keys(batch)) {
+		s.AddChange(time, batch[time])
+	}
+}
+
+func (s *Supply) applyPending() {
+	for _, change := range s.pending {
+		if change.time > s.now && change.power != 0 {
+			s.changes.add(change.time, Amount{change.power, change.power * change.time})
+		}
+	}
+	s.pending = s.pending[:0]
+	if s.prunedAt < s.now {
+		s.prunedAt = s.now
+		_, s.changes.root = splitTree(s.changes.root, s.now)
 	}
 }
 
 // Advance discards the changes up to now, unless an earlier call had a later time.
-func (s *Supply) Advance(now int64) {
-	if now > s.now {
-		s.now = now
-		_, s.changes.root = splitTree(s.changes.root, now)
-	}
-}
+func (s *Supply) Advance(now int64) { s.now = max(s.now, now) }
 
 // measure returns the power that has become free by time, and its integral until then.
 func (s *Supply) measure(time int64) Amount {
+	s.applyPending()
 	sum := s.changes.sumThrough(time)
 	return Amount{sum.Power, sum.Power*time - sum.Work}
 }
+
+// MeasureWork returns the work that the power which becomes free can do within wait.
+func (s *Supply) MeasureWork(wait int64) int64 { return s.measure(s.now + wait).Work }
 
 // canStart reports whether every request of demand has started after wait.
 //

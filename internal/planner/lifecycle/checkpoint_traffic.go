@@ -41,15 +41,6 @@ func hasLongerInterval(task *ledgerpb.Task) bool {
 	return task.CheckpointInterval > GetDesiredInterval(spec) && (spec.CheckpointInterval > 0 || task.CheckpointInterval >= 2*spec.Duration)
 }
 
-// SumInputBytes returns the size of the job's inputs.
-func SumInputBytes(spec *ledgerpb.Spec) int64 {
-	var byteCount int64
-	for _, input := range spec.Inputs {
-		byteCount += input.SizeBytes
-	}
-	return byteCount
-}
-
 // GetContentBytes returns the size of a version, which may be nil.
 func GetContentBytes(content *ledgerpb.Content) int64 {
 	return content.GetStateBytes() + content.GetResultBytes()

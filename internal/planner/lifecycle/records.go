@@ -73,3 +73,14 @@ func HasAvailabilityChanged(old, cell *ledgerpb.Cell) bool {
 	return ledger.MustMoveJobs(cell) != ledger.MustMoveJobs(old) || ledger.IsEvacuating(cell) != ledger.IsEvacuating(old) ||
 		ledger.IsQuarantined(cell) != ledger.IsQuarantined(old) || cell.Liveness != old.GetLiveness() || cell.Incarnation != old.GetIncarnation()
 }
+
+// CompareBools orders false before true.
+func CompareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -37,6 +38,11 @@ func TestRecordCopiesKeepEveryField(t *testing.T) {
 	cell := populateFields(&ledgerpb.Cell{})
 	if actual := CopyCell(cell); !proto.Equal(actual, cell) {
 		t.Errorf("copyCell = %v, expected %v", actual, cell)
+	}
+	recovery := populateFields(&ledgerpb.Recovery{})
+	recovery.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 1))
+	if actual := EditRecovery(&ledgerpb.Task{Recovery: recovery}); actual == recovery || !proto.Equal(actual, recovery) {
+		t.Errorf("EditRecovery = %v, expected a copy of %v", actual, recovery)
 	}
 	task := populateFields(&ledgerpb.Task{})
 	actual := CopyTask(task)

@@ -10,11 +10,7 @@ import (
 
 // EditRecovery gives task, a new record, a shallow copy of its Recovery, or an empty one, and returns that.
 func EditRecovery(task *ledgerpb.Task) *ledgerpb.Recovery {
-	old := task.Recovery
-	task.Recovery = &ledgerpb.Recovery{
-		LocalInterval: old.GetLocalInterval(), PartnerInterval: old.GetPartnerInterval(), IsPartnerRemote: old.GetIsPartnerRemote(),
-		Points: old.GetPoints(), LastVersion: old.GetLastVersion(), WaitUntil: old.GetWaitUntil(), FailedResumeCount: old.GetFailedResumeCount(),
-	}
+	task.Recovery = ledger.CopyMessage(task.Recovery)
 	return task.Recovery
 }
 

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -55,4 +56,11 @@ func GetReservationEnd(task *ledgerpb.Task) int64 {
 		return 0
 	}
 	return task.Reservation[len(task.Reservation)-1].End
+}
+
+// Placer is what the managers of the data plane need of the planner, which documents the methods.
+type Placer interface {
+	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (Placement, bool)
+	Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) *ledgerpb.Task
+	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
 }

@@ -96,3 +96,20 @@ func RejectTask(now int64, task *ledgerpb.Task, cause Cause) *ledgerpb.Decision 
 	task.WorkDone = task.Checkpoint.GetWorkDone()
 	return AddDecision(now, task, umbrav1.Outcome_OUTCOME_REJECTED, cause)
 }
+
+// ReopenTask returns the next revision of finished: pending at its checkpoint, with all of its attempts, and without a new decision.
+// It counts as not started, because a started task takes precedence over waiting ones and needs no admission.
+func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
+	task := CopyTask(finished)
+	task.Status = ledgerpb.Status_STATUS_PENDING
+	task.RequeueCount++
+	task.Cell, task.StorageCells = "", nil
+	task.StartedAt, task.FinishedAt = 0, 0
+	task.NeededBy = 0
+	task.ExitCode, task.Failure = nil, ""
+	task.FailedAttempts, task.Restart = 0, nil
+	task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
+	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
+	TrimOverrun(task, task.WorkDone)
+	return task
+}

@@ -33,13 +33,18 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	}
 	m.heartbeats[record.Name] = now
 	previous, agent := record.Agent, registration.Agent
-	if previous.GetSensorLost() {
-		agent = withSensorLost(agent, true)
+	if previous.GetSensorLost() || previous.GetUnpackedBytes() > 0 { // Only reports change these.
+		agent = proto.CloneOf(agent)
+		agent.SensorLost = previous.SensorLost
+		if agent.BootId == previous.BootId {
+			agent.UnpackedBytes = previous.UnpackedBytes
+		}
 	}
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
-	if previous == nil || previous.DiskId != agent.GetDiskId() {
+	hasNewDisk := previous == nil || previous.DiskId != agent.GetDiskId()
+	if hasNewDisk {
 		record.Incarnation++
 		record.Quarantine = nil
 	}
@@ -53,7 +58,11 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 		m.recordReplacement(record, previous)
 		transaction.Tasks = m.restartLostInstances(now, cell, registration.Retained)
 	}
-	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+	result := m.committer.CommitResult(transaction, &ledgerpb.Result{})
+	if hasNewDisk && result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+		m.replicas.SearchNewDisk(now, m.state.Cell(record.Name))
+	}
+	return result
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks
@@ -74,24 +83,28 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, retained []
 	return tasks
 }
 
-func withSensorLost(agent *ledgerpb.Agent, isLost bool) *ledgerpb.Agent {
-	changed := &ledgerpb.Agent{}
-	proto.Merge(changed, agent)
-	changed.SensorLost = isLost
-	return changed
-}
-
 // RecordSensorLoss commits whether the cell's agent lacks its sensor.
 func (m *Monitor) RecordSensorLoss(now int64, cellName string, isLost bool) *ledgerpb.Result {
+	return m.updateAgent(now, cellName, func(agent *ledgerpb.Agent) { agent.SensorLost = isLost })
+}
+
+// RecordUnpackedBytes commits the storage that unpacked inputs take on the cell.
+func (m *Monitor) RecordUnpackedBytes(now int64, cellName string, byteCount int64) *ledgerpb.Result {
+	return m.updateAgent(now, cellName, func(agent *ledgerpb.Agent) { agent.UnpackedBytes = min(max(0, byteCount), agent.StorageBytes) })
+}
+
+// updateAgent applies update to a copy of the record of the cell's agent, and commits that if it differs.
+func (m *Monitor) updateAgent(now int64, cellName string, update func(*ledgerpb.Agent)) *ledgerpb.Result {
 	cell := m.state.Cell(cellName)
 	if cell == nil || cell.Record.Agent == nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q has no registered agent", cellName)
 	}
-	if cell.Record.Agent.SensorLost == isLost {
+	record := lifecycle.CopyCell(cell.Record)
+	record.Agent = proto.CloneOf(record.Agent)
+	update(record.Agent)
+	if proto.Equal(record.Agent, cell.Record.Agent) {
 		return &ledgerpb.Result{}
 	}
-	record := lifecycle.CopyCell(cell.Record)
-	record.Agent = withSensorLost(record.Agent, isLost)
 	return m.committer.CommitCell(now, record)
 }
 

@@ -6,33 +6,18 @@ import (
 	"cmp"
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
-// Placer is what the monitor needs of the planner, which documents the methods.
-type Placer interface {
-	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (lifecycle.Placement, bool)
-	Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) *ledgerpb.Task
-	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
-}
-
-// Topology is what the monitor needs of replication.Manager.
-type Topology interface {
-	ListPlatforms() []*replication.Platform
-	EstimateTransferTime(cellName string, byteCount int64) int64
-}
-
 // Monitor follows the cells of one shard.
 type Monitor struct {
 	state     *ledger.State
 	committer *commit.Committer
-	placer    Placer
-	replicas  Topology
+	placer    lifecycle.Placer
+	replicas  *replication.Manager
 
 	// livenessQueue has the cells that a tick must check.
 	livenessQueue commit.CellQueue
@@ -58,7 +43,7 @@ type groundLink struct {
 }
 
 // NewMonitor returns a monitor that has observed no record.
-func NewMonitor(state *ledger.State, committer *commit.Committer, placer Placer, replicas Topology) *Monitor {
+func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecycle.Placer, replicas *replication.Manager) *Monitor {
 	return &Monitor{
 		state: state, committer: committer, placer: placer, replicas: replicas,
 		health: cellHealth{series: map[seriesKey]failureSeries{}}, duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},

@@ -21,9 +21,10 @@ const (
 	maxQuarantineWait = 30_000
 	// sharedRecoveryTime lets the last of many cells with a shared fault report its recovery.
 	sharedRecoveryTime = 5_000
-	// probationDelay ends a quarantine that rests on failures, which only new work can repeat.
-	probationDelay = 60_000
-	// A series of failures counts once it has lasted minSeriesDuration, and ends after maxSeriesGap without one.
+	// quarantineDuration ends a quarantine that rests on failures, which only new work can repeat.
+	quarantineDuration = 60_000
+	// A series of failures counts once its cell has sent heartbeats through minSeriesDuration of it, since a
+	// silent cell is about to be unreachable instead. It ends after maxSeriesGap without a failure.
 	minSeriesDuration = 2_000
 	maxSeriesGap      = 30_000
 )
@@ -40,9 +41,9 @@ const (
 	activityJob     activity = "jobs on the cell"
 )
 
-// countRequiredWitnesses returns how many peers or tenants a series must involve, so that one cannot take a
+// countRequiredPeers returns how many peers or tenants a series must involve, so that one cannot take a
 // healthy cell out of service. One faulty member of a chain makes its sender fail at every other member too.
-func (a activity) countRequiredWitnesses() int {
+func (a activity) countRequiredPeers() int {
 	if a == activitySend {
 		return ledger.RequiredCopies
 	}
@@ -58,8 +59,8 @@ type seriesKey struct {
 type failureSeries struct {
 	count           int
 	firstAt, lastAt int64
-	// witnesses holds at most as many as the activity requires.
-	witnesses []string
+	// distinctPeers holds the peers or tenants of the failures, at most as many as the activity requires.
+	distinctPeers []string
 }
 
 // cellHealth follows the cells that send heartbeats but may not work.
@@ -72,6 +73,12 @@ type cellHealth struct {
 
 // observeCell observes the record of the named cell, which is nil after a deletion.
 func (h *cellHealth) observeCell(name string, cell *ledgerpb.Cell) {
+	if cell == nil || !ledger.IsSchedulable(cell) {
+		// What has taken the cell out of service explains its failures.
+		for _, failed := range []activity{activityReceive, activitySend, activityJob} {
+			delete(h.series, seriesKey{name, failed})
+		}
+	}
 	if ledger.IsQuarantined(cell) {
 		h.quarantinedCells.Insert(name)
 	} else {
@@ -104,9 +111,19 @@ func (h *cellHealth) recordSuccess(cellName string, succeeded activity) {
 	delete(h.series, seriesKey{cellName, succeeded})
 }
 
+// countFailingReceivers returns how many cells have lately failed to receive from several peers.
+func (h *cellHealth) countFailingReceivers(now int64) (cellCount int) {
+	for key, series := range h.series {
+		if key.activity == activityReceive && len(series.distinctPeers) > 1 && now-series.lastAt <= maxSeriesGap {
+			cellCount++
+		}
+	}
+	return cellCount
+}
+
 // recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
-// witness is the peer of the failed copy, or the tenant whose job it interrupted.
-func (m *Monitor) recordFailure(now int64, cellName string, failed activity, witness string) {
+// peer is the peer of the failed copy, or the tenant whose job it interrupted.
+func (m *Monitor) recordFailure(now int64, cellName string, failed activity, peer string) {
 	key, cell := seriesKey{cellName, failed}, m.state.Cell(cellName)
 	if cell == nil || !ledger.IsSchedulable(cell.Record) {
 		return
@@ -117,17 +134,21 @@ func (m *Monitor) recordFailure(now int64, cellName string, failed activity, wit
 	}
 	series.count++
 	series.lastAt = now
-	if len(series.witnesses) < failed.countRequiredWitnesses() && !slices.Contains(series.witnesses, witness) {
-		series.witnesses = append(series.witnesses, witness)
+	if len(series.distinctPeers) < failed.countRequiredPeers() && !slices.Contains(series.distinctPeers, peer) {
+		series.distinctPeers = append(series.distinctPeers, peer)
 	}
 	m.health.series[key] = series
-	if series.count < MinSeriesLength || len(series.witnesses) < failed.countRequiredWitnesses() || now-series.firstAt < minSeriesDuration ||
-		!m.isMinority(m.health.quarantinedCells.Len()+1) {
+	if series.count < MinSeriesLength || len(series.distinctPeers) < failed.countRequiredPeers() ||
+		m.GetLastHeartbeat(cellName)-series.firstAt < minSeriesDuration || !m.isMinority(m.health.quarantinedCells.Len()+1) {
+		return
+	}
+	if failed != activityJob && !m.isMinority(m.health.countFailingReceivers(now)) {
+		m.health.series[key] = failureSeries{count: 1, firstAt: now, lastAt: now, distinctPeers: series.distinctPeers} // The cause is shared.
 		return
 	}
 	delete(m.health.series, key)
 	reason := fmt.Sprintf("%d consecutive %s failed", series.count, failed)
-	m.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: reason, StartedAt: now, ExpiresAt: now + probationDelay})
+	m.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: reason, StartedAt: now, ExpiresAt: now + quarantineDuration})
 }
 
 // RecordJobOutcome judges the cell of task by the exit of its instance. Jobs without data do not test a cell.

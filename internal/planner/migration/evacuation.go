@@ -14,6 +14,9 @@ import (
 // handoffMargin is the milliseconds of run time that a move is expected to cost its job.
 const handoffMargin = 2_000
 
+// A job waits for power on its partner for up to holderWaitFactor times the wire time of the states on its failing cell.
+const holderWaitFactor = 3
+
 // evacuateCell re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
@@ -21,7 +24,9 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	}
 	isFailing := m.isFailing(cell.Name)
 	var queue []*ledgerpb.Task
+	var stateBytes int64
 	for _, task := range slices.Collect(cell.Tasks()) {
+		stateBytes += ledger.GetCheckpointBytes(task.Spec)
 		switch {
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
@@ -44,10 +49,13 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			m.evacuationQueue.Push(cell.Name)
 			return
 		}
-		target, found := m.findEvacuationTarget(now, task, pipeline)
-		if found && !m.lacksHolder[task.Id] && m.mustSendAll(task, target.Cell.Name) {
+		target, found := m.findWindowOnHolder(now, task, holderWaitFactor*m.replicas.EstimateTransferTime(cell.Name, stateBytes))
+		if !found {
+			target, found = m.findEvacuationTarget(now, task, pipeline)
+		}
+		if found && m.cellsLackingHolder[task.Id] == "" && m.mustSendAll(task, target.Cell.Name) {
 			// Its index in the order assumed a delta. It must not take the capacity of a cell that holds another job's.
-			m.lacksHolder[task.Id] = true
+			m.cellsLackingHolder[task.Id] = cell.Name
 			m.evacuationQueue.Push(cell.Name)
 			return
 		}
@@ -98,6 +106,30 @@ func (m *Manager) listReplicaCells(task *ledgerpb.Task) (names []string) {
 	return names
 }
 
+// findWindowOnHolder returns a placement within maxWait on a cell with the last copy of a job whose state is too large for
+// its backplane, if its cell is failing. The job is suspended there meanwhile, and leaves the link to those that have no copy.
+func (m *Manager) findWindowOnHolder(now int64, task *ledgerpb.Task, maxWait int64) (lifecycle.Placement, bool) {
+	if task.Recovery.GetLocalInterval() == 0 {
+		return lifecycle.Placement{}, false
+	}
+	holders := slices.DeleteFunc(slices.Clone(ledger.FindOffCellCheckpoint(task).GetHolders()), func(name string) bool {
+		return name == task.Cell || !m.isHolder(task, name) || !m.mayShortenChain(task, name) || m.replicas.IsPenalized(now, name)
+	})
+	if len(holders) == 0 {
+		return lifecycle.Placement{}, false
+	}
+	isExcluded := func(cell *ledger.Cell) bool { return !slices.Contains(holders, cell.Name) }
+	_, paddedWork := computeTargetWork(now, task)
+	target, found := m.placer.FindPlacement(now, task, paddedWork, now, holders, isExcluded)
+	return target, found && target.Profile[0].Start <= now+min(maxWait, ledger.GetReplicationInterval(task))
+}
+
+// computeTargetWork returns the work to reserve on a target, without and with the margin for the handoff.
+func computeTargetWork(now int64, task *ledgerpb.Task) (remainingWork, paddedWork int64) {
+	remainingWork = max(1, lifecycle.ComputeNewInstanceWork(now, task))
+	return remainingWork, remainingWork + task.Spec.Power*handoffMargin
+}
+
 // findEvacuationTarget returns a placement on another cell. It uses only free
 // capacity, so an evacuation never displaces a job and cannot cascade.
 func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline Pipeline) (lifecycle.Placement, bool) {
@@ -115,8 +147,7 @@ func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline 
 		return isBusy(cell) || cell.Record.Platform == source.Platform && !needsOnlyDelta
 	}
 
-	remainingWork := max(1, lifecycle.ComputeNewInstanceWork(now, task))
-	paddedWork := remainingWork + task.Spec.Power*handoffMargin
+	remainingWork, paddedWork := computeTargetWork(now, task)
 	var best lifecycle.Placement
 	for _, isExcluded := range []func(*ledger.Cell) bool{isOnSourcePlatform, isBusy, isPenalized} {
 		target, found := m.placer.FindPlacement(now, task, paddedWork, now, replicaCells, isExcluded)

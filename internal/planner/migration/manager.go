@@ -2,9 +2,10 @@
 package migration
 
 import (
+	"maps"
+
 	"github.com/tidwall/btree"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -15,10 +16,8 @@ import (
 
 // Placer is what the manager needs of the planner, which documents the methods.
 type Placer interface {
-	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (lifecycle.Placement, bool)
+	lifecycle.Placer
 	FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool)
-	Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) *ledgerpb.Task
-	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
 }
 
 // Manager starts, completes and aborts the moves of one shard.
@@ -39,15 +38,15 @@ type Manager struct {
 	isMovePassDue bool
 	// moveRetryTimes holds the tasks whose move recently failed or found no target. It is local to one term of leadership.
 	moveRetryTimes map[uint64]int64
-	// lacksHolder holds the tasks that no cell with a copy could take in their present evacuation. It is local to a term too.
-	lacksHolder map[uint64]bool
+	// cellsLackingHolder holds, by id, the cell of each task that no cell with a copy could take in their present evacuation. It is local to a term too.
+	cellsLackingHolder map[uint64]string
 }
 
 // NewManager returns a manager that has observed no record.
 func NewManager(state *ledger.State, committer *commit.Committer, placer Placer, replicas *replication.Manager) *Manager {
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
-		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, lacksHolder: map[uint64]bool{},
+		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
 	}
 }
 
@@ -60,8 +59,8 @@ func (m *Manager) Observe(change *ledger.Change) {
 		if task.New.GetMove() != nil || task.Old.GetMove() != nil {
 			m.observeMove(task.Old, task.New)
 		}
-		if len(m.lacksHolder) > 0 && task.Old != nil && task.New.GetCell() != task.Old.Cell {
-			delete(m.lacksHolder, task.Old.Id)
+		if len(m.cellsLackingHolder) > 0 && task.Old != nil && task.New.GetCell() != task.Old.Cell {
+			delete(m.cellsLackingHolder, task.Old.Id)
 		}
 		if task.New == nil && task.Old != nil {
 			delete(m.moveRetryTimes, task.Old.Id)
@@ -82,6 +81,7 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 		m.evacuationQueue.Push(cell.Name)
 	} else {
 		m.evacuatingCells.Delete(cell.Name)
+		maps.DeleteFunc(m.cellsLackingHolder, func(_ uint64, name string) bool { return name == cell.Name })
 	}
 	m.isMovePassDue = true
 }
@@ -89,7 +89,7 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 // BecomeLeader forgets what was local to an earlier term.
 func (m *Manager) BecomeLeader() {
 	clear(m.moveRetryTimes)
-	clear(m.lacksHolder)
+	clear(m.cellsLackingHolder)
 }
 
 // GetRetryTime returns the time before which the task with the given id does not try to move.

@@ -78,7 +78,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
-		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + ledger.GetCheckpointBytes(task.Spec) + lifecycle.SumInputBytes(task.Spec)
+		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + ledger.GetCheckpointBytes(task.Spec) + ledger.SumInputBytes(task.Spec)
 		move.ExpiresAt += moveTimeoutFactor * m.replicas.EstimateTransferTime(task.Cell, byteCount)
 		if task.Spec.StopGracePeriod > 0 {
 			move.ExpiresAt += task.Spec.StopGracePeriod
@@ -95,6 +95,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
 	if receiver := m.chooseFirstReceiver(now, object, task); m.mayShortenChain(task, receiver) {
 		task.Move.Chain = []string{receiver}
+		m.replicas.GrowForPoints(object, task)
 	} else {
 		task.Move.Chain = m.chooseFullChain(now, object, task)
 	}
@@ -111,7 +112,8 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 // mayShortenChain reports whether the task's move may end with a copy on receiver alone, which may
 // be empty. A failing cell may die at any moment, so its jobs leave first and get further copies afterwards.
 func (m *Manager) mayShortenChain(task *ledgerpb.Task, receiver string) bool {
-	return receiver != "" && m.isFailing(task.Cell) && m.replicas.SupportsRecoveryPoints(task.Cell) && m.replicas.SupportsRecoveryPoints(receiver)
+	return receiver != "" && m.isFailing(task.Cell) && m.replicas.SupportsRecoveryPoints(task.Cell) && m.replicas.SupportsRecoveryPoints(receiver) &&
+		m.replicas.HasStorageForPoints(task, receiver)
 }
 
 func (m *Manager) isFailing(cellName string) bool {
@@ -223,7 +225,6 @@ func (m *Manager) abortStalledMoves(now int64) {
 		}
 		m.isMovePassDue = false
 	}
-	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(m.state.Cell(name).Record) }
 	var stalledIDs []uint64
 	firstID, checkedCount := m.nextMoveID, 0
 	m.nextMoveID = 0
@@ -231,7 +232,7 @@ func (m *Manager) abortStalledMoves(now int64) {
 		checkedCount++
 		if checkedCount > maxMovesPerTick {
 			m.nextMoveID = id
-		} else if move.ExpiresAt <= now || !lifecycle.IsConnected(m.state, move.source) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, isUnavailable) {
+		} else if move.ExpiresAt <= now || m.hasLostParticipant(id, move) {
 			stalledIDs = append(stalledIDs, id)
 		}
 		return m.nextMoveID == 0
@@ -239,6 +240,15 @@ func (m *Manager) abortStalledMoves(now int64) {
 	for _, id := range stalledIDs {
 		_ = m.committer.CommitTasks(now, lifecycle.WithoutMove(m.state.Task(id)))
 	}
+}
+
+// hasLostParticipant reports whether a cell of the move is out of service, or a member of its chain has another disk than it was designated on.
+func (m *Manager) hasLostParticipant(id uint64, move activeMove) bool {
+	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(m.state.Cell(name).Record) }
+	return !lifecycle.IsConnected(m.state, move.source) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, func(name string) bool {
+		replica := ledger.FindReplica(m.state.Object(id), name)
+		return isUnavailable(name) || replica == nil || !m.state.IsCurrent(replica)
+	})
 }
 
 // AbortStaleHandoff aborts the move of a task for which lifecycle.IsHandoffTooStale holds, and lets it run in place.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // The moves out of a platform form a pipeline, and admission to it is the only queue of moves. A source's
@@ -79,8 +78,7 @@ func (p Pipeline) IsFullFor(task *ledgerpb.Task) bool {
 		return p.moveCount >= MaxConcurrentMoves
 	}
 	waitTime := p.ByteCount * 1000 / p.backplaneRate
-	staleShare := float64(task.Spec.DirtyMillionths) / 1e6 * float64(waitTime) / float64(cmp.Or(ledger.GetReplicationInterval(task), task.Spec.Duration))
-	return p.moveCount >= MaxConcurrentMoves || p.moveCount >= usualConcurrentMoves && waitTime >= pipelineDuration || staleShare*staleShareDivisor > 1
+	return p.moveCount >= MaxConcurrentMoves || p.moveCount >= usualConcurrentMoves && waitTime >= pipelineDuration || estimateDirtyShare(task, waitTime)*staleShareDivisor > 1
 }
 
 // EstimateMoveBytes returns the bytes that the source must send to move the task. Before the move
@@ -93,11 +91,17 @@ func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
 		if ledger.FindReplica(object, chain[0]).GetFetching() {
 			held = task.Checkpoint
 		}
-	} else if m.lacksHolder[task.Id] {
+	} else if m.cellsLackingHolder[task.Id] != "" {
 		held = nil
 	}
+	share := 1.0
 	if ledger.HasData(held.GetContent()) {
-		return lifecycle.ComputeDirtyBytes(task.Spec)
+		share = min(1, estimateDirtyShare(task, ledger.ComputeUnsavedTime(task, held, m.state.Time())))
 	}
-	return ledger.GetCheckpointBytes(task.Spec)
+	return int64(share * float64(ledger.GetCheckpointBytes(task.Spec)))
+}
+
+// estimateDirtyShare returns the share of its state that the job is declared to rewrite in runTime.
+func estimateDirtyShare(task *ledgerpb.Task, runTime int64) float64 {
+	return float64(task.Spec.DirtyMillionths) / 1e6 * float64(runTime) / float64(cmp.Or(ledger.GetReplicationInterval(task), task.Spec.Duration))
 }

@@ -20,7 +20,10 @@ const (
 	sharedPoolPercent     = 80
 	guaranteedPoolPercent = 10
 	// Jobs that take recovery points may be charged more. They omit their last copy, and can slow down again.
-	revocablePoolPercent = 90
+	// The rest is for results, manifests and writes beyond the declared ones.
+	revocablePoolPercent = 95
+	// The others slow down enough for the link to carry an overdue first copy within backlogIntervalCount of its job's intervals.
+	backlogIntervalCount = 3
 	// n equal charges fill shareFactor/(shareFactor + 1) of the pool.
 	shareFactor  = 8
 	shareDamping = 4 * shareFactor
@@ -85,7 +88,7 @@ func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Repl
 	case replica.Retiring:
 		return 0
 	case task.Recovery.GetPartnerInterval() == 0, isOwn, replica.IsPartner && m.isRemote(task, replica.Cell):
-		return lifecycle.ComputePeriodicRate(spec, ledger.GetReplicationInterval(task))
+		return lifecycle.ComputePeriodicRate(spec, ledger.GetReplicationInterval(task)) + computeBacklogRate(task)
 	case task.CheckpointInterval < spec.Duration:
 		// Acknowledgements are rarer than the partner's copies, and send the whole state.
 		return ledger.GetCheckpointBytes(spec) * 1000 / task.CheckpointInterval
@@ -94,6 +97,15 @@ func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Repl
 		return ledger.GetCheckpointBytes(spec) * 1000 / spec.Duration
 	}
 	return 0
+}
+
+// computeBacklogRate returns the further charge of a job whose first copy is overdue, as after the loss of a cell.
+func computeBacklogRate(task *ledgerpb.Task) int64 {
+	interval := task.Recovery.GetPartnerInterval()
+	if interval == 0 || ledger.FindOffCellCheckpoint(task) != nil || ledger.GetResumePoint(task).GetWorkDone()/task.Spec.Power < interval {
+		return 0
+	}
+	return ledger.GetCheckpointBytes(task.Spec) * 1000 / (backlogIntervalCount * interval)
 }
 
 func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {

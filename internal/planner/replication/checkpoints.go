@@ -97,6 +97,7 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 			continue
 		}
 		m.recordUnsavedLogs(transaction, task)
+		m.reservePointStorage(transaction, task)
 		switch {
 		case ledger.IsFinished(task) && m.state.Object(task.Id) != nil:
 			m.retireObject(transaction.Time, m.IncludeObject(transaction, task), task)
@@ -108,14 +109,10 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		}
 		// The transaction that records a task's first point may also finish it.
 		old, isFinished := m.state.Task(task.Id), ledger.IsFinished(task)
-		if isFinished && len(ledger.GetPoints(task)) > 0 || len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || isFinished || isNewCheckpoint(old, task)) {
+		if isFinished && len(ledger.GetPoints(task)) > 0 || len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || isFinished || ledger.IsNewCheckpoint(old, task)) {
 			m.syncPoints(task, m.IncludeObject(transaction, task))
 		}
 	}
-}
-
-func isNewCheckpoint(old, task *ledgerpb.Task) bool {
-	return ledger.CompareVersions(task.Checkpoint.GetContent(), old.Checkpoint.GetContent()) != 0
 }
 
 // IncludeObject returns the task's mutable object in the transaction, adding it if necessary.
@@ -188,4 +185,23 @@ func hasObsoleteState(object *ledgerpb.Object) bool {
 
 func (m *Manager) getObjectRetention() int64 {
 	return cmp.Or(m.state.Policy().ObjectRetention, DefaultObjectRetention)
+}
+
+// maxUnsavedLogs bounds Object.UnsavedLogs. The oldest are dropped, as a log's oldest lines are.
+const maxUnsavedLogs = 32
+
+// recordUnsavedLogs has a cell keep the logs of a program whose instance the
+// transaction ends without a final checkpoint or result. task is the new record.
+func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
+	if task.Spec.Exec == nil || m.state.Object(task.Id) == nil {
+		return
+	}
+	old := m.state.Task(task.Id)
+	hasEnded := ledger.IsStarted(old) && (!ledger.IsStarted(task) || task.Epoch != old.Epoch)
+	if !hasEnded || ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0 {
+		return
+	}
+	object := m.IncludeObject(transaction, task)
+	logs := &ledgerpb.UnsavedLogs{Epoch: old.Epoch, Cell: old.Cell, Incarnation: m.state.Cell(old.Cell).Record.Incarnation}
+	object.UnsavedLogs = append(object.UnsavedLogs[max(0, len(object.UnsavedLogs)+1-maxUnsavedLogs):], logs)
 }

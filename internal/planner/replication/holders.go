@@ -127,8 +127,8 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 			if !canStore {
 				continue
 			}
-			cellCost := cost
-			if hasConflict || m.penalizedUntil[name] > now {
+			cellCost := cost + costPenalized*int(min(max(0, m.penalizedUntil[name]-now), penaltyDuration))
+			if hasConflict {
 				cellCost += costPenalized
 			}
 			if best == nil || cellCost < bestCost {
@@ -163,8 +163,10 @@ func (m *Manager) chooseFirstPlatform(hash uint64, holders []string) uint64 {
 const (
 	costSuboptimalPlatform = 1 << iota
 	costEvacuatingPlatform
+	// costPenalized counts for each millisecond of penalty that is left. When every cell has
+	// one, they are thus tried in turn, and a faulty cell cannot keep out one that was blamed with it.
 	costPenalized
-	costNoDiversity
+	costNoDiversity = costPenalized * (penaltyDuration + 2)
 )
 
 func (m *Manager) computePlatformCost(platform *Platform, task *ledgerpb.Task, holders []string) int {

@@ -24,12 +24,14 @@ import (
 const (
 	DefaultCellResetMTBF    = 12 * 3_600_000
 	DefaultCellLossMTBF     = 365 * 24 * 3_600_000
-	DefaultPlatformLossMTBF = 50 * DefaultCellLossMTBF
+	DefaultPlatformLossMTBF = 15 * DefaultCellLossMTBF
 )
 
 const (
 	// A local point is taken at most maxLocalSpeedup times as often as the job desires a checkpoint.
 	maxLocalSpeedup = 2
+	// Acknowledgements are preferred while their interval is at most maxAcknowledgedSlowdown times the desired one.
+	maxAcknowledgedSlowdown = 2
 	// A running job keeps an interval that is within 1/replanDivisor of the best one.
 	replanDivisor = 8
 )
@@ -94,7 +96,7 @@ func (m *Manager) mayTakePoints(task *ledgerpb.Task) bool {
 func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePlan {
 	spec := task.Spec
 	plan := savePlan{checkpointInterval: m.chooseCheckpointInterval(spec, cell)}
-	if plan.checkpointInterval == lifecycle.GetDesiredInterval(spec) || !m.mayTakePoints(task) {
+	if plan.checkpointInterval == lifecycle.GetDesiredInterval(spec) || !m.mayTakePoints(task) || !m.HasStorageForPoints(task, cell.Name) {
 		return plan
 	}
 	plan = m.newLossModel(task, cell).chooseLevel()
@@ -149,27 +151,45 @@ func (t periodicTraffic) computePrice(spec *ledgerpb.Spec, bytesPerSecond int64)
 	return meanBytes / (2 * rate * rate)
 }
 
-// evaluateLevel returns the best interval of a level whose bytes cost price and
-// that covers the given share of the losses, and its expected loss plus its cost.
-func (l *lossModel) evaluateLevel(price, coveredShare float64, hasCopy bool) (interval, cost float64) {
-	interval = math.Sqrt(2 * price * l.dirtyBytes / coveredShare)
-	firstCopyBytes := 0.0
-	if !hasCopy {
-		// A single copy is best taken half way.
-		interval = min(interval, (l.offCellAge+l.remainingTime)/2)
-		firstCopyBytes = max(0, l.stateBytes-l.dirtyBytes)
+// computeLoss returns the integral of the job's unsaved run time until its end, if
+// it has run for age since its last copy and makes copyCount more, evenly spaced.
+func (l *lossModel) computeLoss(age, copyCount float64) float64 {
+	span := age + l.remainingTime
+	if age > span/(copyCount+1) { // The first is overdue.
+		return l.remainingTime * l.remainingTime / (2 * copyCount)
 	}
-	interval = min(max(interval, l.desiredInterval), l.maxInterval)
-	return interval, coveredShare*interval/2 + price*(l.dirtyBytes/interval+firstCopyBytes/l.remainingTime)
+	return (span*span/(copyCount+1) - age*age) / 2
+}
+
+// evaluateLevel returns the best interval of a level whose bytes cost price and that covers the given share of the
+// losses, and its expected loss plus its cost. The interval is near Young's, and divides the time from the last copy to the job's end.
+func (l *lossModel) evaluateLevel(price, coveredShare float64, hasCopy bool) (interval, cost float64) {
+	youngInterval := max(l.desiredInterval, math.Sqrt(2*price*l.dirtyBytes/coveredShare))
+	span := min(l.offCellAge, youngInterval) + l.remainingTime
+	minCopyCount, firstCopyBytes := 0.0, 0.0
+	if !hasCopy {
+		minCopyCount, firstCopyBytes = 1, max(0, l.stateBytes-l.dirtyBytes)
+	}
+	cost = math.Inf(1)
+	for _, copyCount := range [...]float64{math.Floor(span/youngInterval) - 1, math.Floor(span / youngInterval)} {
+		copyCount = max(copyCount, minCopyCount)
+		if candidate := coveredShare*l.computeLoss(l.offCellAge, copyCount) + price*(firstCopyBytes+copyCount*l.dirtyBytes); candidate < cost {
+			interval, cost = span/(copyCount+1), candidate
+		}
+	}
+	if youngInterval == l.desiredInterval {
+		return youngInterval, cost
+	}
+	return min(max(interval, l.desiredInterval), l.maxInterval), cost
 }
 
 // chooseLevel returns the plan with the least expected loss plus cost, without its local interval.
 func (l *lossModel) chooseLevel() savePlan {
 	never := int64(l.maxInterval)
 	best, bestCost := savePlan{checkpointInterval: never}, math.Inf(1)
-	platformLoss := l.platformShare * (l.offPlatformAge + l.remainingTime/2)
+	platformLoss := l.platformShare * l.computeLoss(l.offPlatformAge, 0)
 	if !l.hasLocalCopy && !l.hasRemoteCopy {
-		bestCost = (1-l.platformShare)*(l.offCellAge+l.remainingTime/2) + platformLoss
+		bestCost = (1-l.platformShare)*l.computeLoss(l.offCellAge, 0) + platformLoss
 	}
 	consider := func(plan savePlan, cost float64) {
 		if cost < bestCost {
@@ -184,15 +204,18 @@ func (l *lossModel) chooseLevel() savePlan {
 		rareInterval := max(interval, math.Sqrt(2*price*l.stateBytes/l.platformShare))
 		if l.hasOtherPlatform && rareInterval < (l.offPlatformAge+l.remainingTime)/2 {
 			consider(savePlan{checkpointInterval: int64(rareInterval), partnerInterval: int64(interval)},
-				cost+l.platformShare*rareInterval/2+price*l.stateBytes/rareInterval)
+				cost+(l.platformShare*rareInterval/2+price*l.stateBytes/rareInterval)*l.remainingTime)
 		}
 	}
 	if l.hasOtherPlatform {
 		interval, cost := l.evaluateLevel(l.localPrice+l.remotePrice, 1, l.hasRemoteCopy)
 		consider(savePlan{checkpointInterval: never, partnerInterval: int64(interval), isPartnerRemote: true}, cost)
 	}
-	// An acknowledgement also commits outputs and survives a second loss, which is worth half a desired interval.
 	interval, cost := l.evaluateLevel(l.localPrice+2*l.remotePrice, 1, l.hasRemoteCopy && l.offPlatformAge <= l.offCellAge)
-	consider(savePlan{checkpointInterval: int64(interval)}, cost-l.desiredInterval/2)
+	if interval <= maxAcknowledgedSlowdown*l.desiredInterval {
+		// An acknowledgement also commits outputs and survives a second loss, which is worth half a desired interval.
+		cost -= l.remainingTime * l.desiredInterval / 2
+	}
+	consider(savePlan{checkpointInterval: int64(interval)}, cost)
 	return best
 }

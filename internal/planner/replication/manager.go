@@ -14,6 +14,8 @@ import (
 type Planner interface {
 	// DecideOrReject gives task, a new record that has lost its instance or its cell, its next decision.
 	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
+	// RetryTask looks for a placement of the waiting task with the given id now, ahead of the backlog.
+	RetryTask(now int64, id uint64)
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.
 	CheckStorageQuota(tenant string, usedBytes, sizeBytes int64) *ledgerpb.Result
 }
@@ -42,6 +44,7 @@ type Manager struct {
 	inputLocations inputLocations
 	// consumerCounts counts, by object id, the live tasks that have a task's outputs as an input. Such an object does not expire.
 	consumerCounts map[uint64]int
+	returning      returningDisks
 	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
 	penalizedUntil map[string]int64
 }
@@ -49,9 +52,9 @@ type Manager struct {
 // NewManager returns a manager that has observed no record.
 func NewManager(state *ledger.State, committer *commit.Committer, planner Planner) *Manager {
 	return &Manager{
-		state: state, committer: committer, planner: planner, IsUpgraded: func() bool { return true }, repairs: repairQueue{dueTimes: map[uint64]int64{}},
+		state: state, committer: committer, planner: planner, IsUpgraded: func() bool { return true }, repairs: newRepairQueue(),
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
-		consumerCounts: map[uint64]int{},
+		consumerCounts: map[uint64]int{}, returning: returningDisks{searchDeadlines: map[string]int64{}},
 	}
 }
 
@@ -100,10 +103,10 @@ func (m *Manager) observeTask(old, task *ledgerpb.Task) {
 		m.countConsumer(old, -1)
 	}
 	if task.GetMove() != nil {
-		m.moveCount++
+		m.countMove(task, 1)
 	}
 	if move := old.GetMove(); move != nil {
-		m.moveCount--
+		m.countMove(old, -1)
 		if move.Attempt != task.GetMove().GetAttempt() {
 			m.ScheduleRepair(old.Id)
 		}
@@ -112,6 +115,13 @@ func (m *Manager) observeTask(old, task *ledgerpb.Task) {
 		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval || old.Recovery.GetPartnerInterval() != task.Recovery.GetPartnerInterval()) {
 		m.updateBandwidthCharge(task.Id)
 		m.ScheduleRepair(task.Id)
+	}
+}
+
+func (m *Manager) countMove(task *ledgerpb.Task, sign int) {
+	m.moveCount += sign
+	if platform := m.FindPlatformOf(ledger.GetOnlyReceiver(task)); platform != nil {
+		platform.incomingMoveCount += sign
 	}
 }
 
@@ -174,6 +184,7 @@ func (m *Manager) ScheduleCellRepairs(now int64) {
 		for object := range cell.Objects() {
 			m.ScheduleRepair(object.Id)
 		}
+		m.resumeAfterReset(now, cell)
 	})
 }
 

@@ -18,6 +18,8 @@ type Platform struct {
 	traffic periodicTraffic
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.
 	fetchCount int
+	// incomingMoveCount is the number of moves whose only receiver is on the platform.
+	incomingMoveCount int
 	// fetchWaiters holds the ids of the objects that wait for fetchCount to fall, by their number of reachable copies.
 	fetchWaiters [ledger.RequiredCopies + 1]btree.Set[uint64]
 }

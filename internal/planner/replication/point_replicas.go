@@ -55,7 +55,7 @@ func (m *Manager) isPointNeeded(object *ledgerpb.Object, task *ledgerpb.Task, re
 		return false
 	}
 	cell := m.state.Cell(replica.Cell).Record
-	isGone := cell.Draining && !cell.DrainsForMaintenance && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
+	isGone := ledger.IsLeavingService(cell) && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	return !isGone && countMissingSpares(object, task, replica.Point, replica) > 0
 }
 
@@ -88,10 +88,10 @@ func (m *Manager) findBestPartner(object *ledgerpb.Object, task *ledgerpb.Task) 
 			continue
 		}
 		if best == nil || cmp.Or(
-			compareBools(m.isPlannedPlatform(task, replica.Cell), m.isPlannedPlatform(task, best.Cell)),
+			lifecycle.CompareBools(m.isPlannedPlatform(task, replica.Cell), m.isPlannedPlatform(task, best.Cell)),
 			ledger.CompareVersions(replica.Point, best.Point),
-			compareBools(replica.Verified, best.Verified),
-			compareBools(replica.IsPartner, best.IsPartner),
+			lifecycle.CompareBools(replica.Verified, best.Verified),
+			lifecycle.CompareBools(replica.IsPartner, best.IsPartner),
 		) > 0 {
 			best = replica
 		}
@@ -99,19 +99,9 @@ func (m *Manager) findBestPartner(object *ledgerpb.Object, task *ledgerpb.Task) 
 	return best
 }
 
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
-}
-
-// reviveReplicas reactivates the retiring replicas of object, a mutable record, that hold a needed
+// reactivateReplicas reactivates the retiring replicas of object, a mutable record, that hold a needed
 // point on a cell that works again. That saves a whole copy after a reset.
-func (m *Manager) reviveReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
+func (m *Manager) reactivateReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
 	for _, replica := range object.Replicas {
 		if replica.Retiring && m.isPointNeeded(object, task, replica) && CanTakeCopy(now, m.state.Cell(replica.Cell)) && !m.IsPenalized(now, replica.Cell) {
 			replica.Retiring = false
@@ -167,7 +157,8 @@ func (m *Manager) findUnderReplicatedPoint(object *ledgerpb.Object, task *ledger
 // mayCopyPoint reports whether the named cell has a slot for a further copy of the point, and no evacuation needs a backplane that the copy may cross.
 func (m *Manager) mayCopyPoint(cellName string, point *ledgerpb.Checkpoint) bool {
 	isEvacuating := func(name string) bool {
-		return m.moveCount > 0 && slices.ContainsFunc(m.FindPlatformOf(name).Cells, HasJobsToEvacuate)
+		platform := m.FindPlatformOf(name)
+		return platform.incomingMoveCount > 0 || m.moveCount > 0 && slices.ContainsFunc(platform.Cells, HasJobsToEvacuate)
 	}
 	return lifecycle.IsConnected(m.state, cellName) && m.FindPlatformOf(cellName).fetchCount < maxFetchesPerPlatform &&
 		!isEvacuating(cellName) && !slices.ContainsFunc(point.Holders, isEvacuating)

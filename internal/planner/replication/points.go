@@ -101,12 +101,10 @@ func (m *Manager) syncPoints(task *ledgerpb.Task, object *ledgerpb.Object) {
 		if ledger.IsFinished(task) || !isResumePoint && !m.isPointHeld(object, old) {
 			continue
 		}
-		holders := m.listPointHolders(object, old.Content, ledgerpb.Liveness_LIVENESS_UNREACHABLE)
-		points = append(points, &ledgerpb.Checkpoint{
-			Content: old.Content, WorkDone: old.WorkDone, CommittedAt: old.CommittedAt, StateEpoch: old.StateEpoch,
-			OutputCount: old.OutputCount, NewOutputs: old.NewOutputs, Holders: holders,
-			HasRemoteHolder: slices.ContainsFunc(holders, func(name string) bool { return m.isRemote(task, name) }),
-		})
+		point := ledger.CopyMessage(old)
+		point.Holders = m.listPointHolders(object, old.Content, ledgerpb.Liveness_LIVENESS_UNREACHABLE)
+		point.HasRemoteHolder = slices.ContainsFunc(point.Holders, func(name string) bool { return m.isRemote(task, name) })
+		points = append(points, point)
 	}
 	if len(ledger.GetPoints(task)) > 0 {
 		lifecycle.EditRecovery(task).Points = points
@@ -143,12 +141,12 @@ func (m *Manager) chooseResumePoint(now int64, task *ledgerpb.Task, object *ledg
 
 // repairPoints returns the next revision of old, which may be nil, after a change
 // of its points' holders, or old if it needs none. object is a mutable record.
-func (m *Manager) repairPoints(now int64, old *ledgerpb.Task, object *ledgerpb.Object) *ledgerpb.Task {
+func (m *Manager) repairPoints(now int64, old *ledgerpb.Task, object *ledgerpb.Object, isWaitReported bool) *ledgerpb.Task {
 	if len(ledger.GetPoints(old)) == 0 {
 		return old
 	}
 	task := lifecycle.CopyTask(old)
-	m.resolveResumePoint(now, task, object)
+	m.resolveResumePoint(now, task, object, isWaitReported)
 	m.syncPoints(task, object)
 	if proto.Equal(task.Recovery, old.Recovery) {
 		return old
@@ -157,13 +155,16 @@ func (m *Manager) repairPoints(now int64, old *ledgerpb.Task, object *ledgerpb.O
 }
 
 // resolveResumePoint waits for a resume point that no connected cell holds, and then returns task, a new record, to an earlier one.
-func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object) {
+func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, isWaitReported bool) {
 	points := ledger.GetPoints(task)
 	last := points[len(points)-1]
 	// The liveness monitor decides for an instance whose own cell is silent.
-	isSettled := ledger.HasSavedInstance(task) || ledger.IsStarted(task) && !lifecycle.IsConnected(m.state, task.Cell)
-	if isSettled || m.isPointAvailable(object, last) {
+	hasResumed := ledger.HasSavedInstance(task) || ledger.IsStarted(task) && !lifecycle.IsConnected(m.state, task.Cell)
+	if hasResumed || m.isPointAvailable(object, last) {
 		lifecycle.EditRecovery(task).WaitUntil = 0
+		return
+	}
+	if !m.needsResumePoint(task, isWaitReported) {
 		return
 	}
 	keptCount, fallback := len(points)-1, task.Checkpoint
@@ -187,6 +188,23 @@ func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *led
 	lifecycle.ReleaseCell(now, task)
 	lifecycle.RewindProgress(now, task)
 	m.planner.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
+}
+
+// resumeAfterReset places the tasks that have waited for a point on cell, if it has returned.
+// The backlog would otherwise take its power, and each of them would have to fetch its whole state elsewhere.
+func (m *Manager) resumeAfterReset(now int64, cell *ledger.Cell) {
+	if !ledger.IsSchedulable(cell.Record) {
+		return
+	}
+	for _, object := range slices.Collect(cell.Objects()) {
+		point := ledger.FindReplica(object, cell.Name).GetPoint()
+		if point == nil {
+			continue
+		}
+		if task := m.state.Task(object.Id); !ledger.IsStarted(task) && ledger.CompareVersions(point, ledger.GetResumePoint(task).GetContent()) == 0 {
+			m.planner.RetryTask(now, object.Id)
+		}
+	}
 }
 
 // computeResetWait returns how long the task waits for its resume point rather than resume from fallback, which may be nil.

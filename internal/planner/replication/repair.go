@@ -29,48 +29,50 @@ const (
 
 // repairQueue holds one due time for each object that needs repair or will expire.
 type repairQueue struct {
-	dueTimes map[uint64]int64
-	idsByDue btree.Map[int64, *btree.Set[uint64]]
+	dueTimes  map[uint64]int64
+	byDueTime *btree.BTreeG[dueRepair]
 	// hasFreeSlot is set when a platform may admit one of its fetchWaiters.
 	hasFreeSlot bool
 }
 
+type dueRepair struct {
+	dueTime int64
+	id      uint64
+}
+
+func newRepairQueue() repairQueue {
+	isEarlier := func(a, b dueRepair) bool { return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.id < b.id }
+	return repairQueue{dueTimes: map[uint64]int64{}, byDueTime: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true})}
+}
+
+// schedule makes the object due at dueTime, unless it is due earlier. Its repair then schedules the next one.
 func (q *repairQueue) schedule(id uint64, dueTime int64) {
-	q.remove(id)
-	ids, found := q.idsByDue.Get(dueTime)
-	if !found {
-		ids = &btree.Set[uint64]{}
-		q.idsByDue.Set(dueTime, ids)
+	if present, found := q.dueTimes[id]; found && present <= dueTime {
+		return
 	}
-	ids.Insert(id)
+	q.remove(id)
+	q.byDueTime.Set(dueRepair{dueTime, id})
 	q.dueTimes[id] = dueTime
 }
 
 func (q *repairQueue) remove(id uint64) {
-	dueTime, found := q.dueTimes[id]
-	if !found {
-		return
-	}
-	delete(q.dueTimes, id)
-	ids, _ := q.idsByDue.Get(dueTime)
-	ids.Delete(id)
-	if ids.Len() == 0 {
-		q.idsByDue.Delete(dueTime)
+	if dueTime, found := q.dueTimes[id]; found {
+		delete(q.dueTimes, id)
+		q.byDueTime.Delete(dueRepair{dueTime, id})
 	}
 }
 
 func (q *repairQueue) getFirstDueTime() int64 {
-	if dueTime, _, found := q.idsByDue.Min(); found {
-		return dueTime
+	if first, found := q.byDueTime.Min(); found {
+		return first.dueTime
 	}
 	return timeline.Forever
 }
 
 func (q *repairQueue) popFirst() uint64 {
-	_, ids, _ := q.idsByDue.Min()
-	id, _ := ids.Min()
-	q.remove(id)
-	return id
+	first, _ := q.byDueTime.PopMin()
+	delete(q.dueTimes, first.id)
+	return first.id
 }
 
 // RepairDueObjects examines up to maxRepairsPerTick objects that are due or may now fetch.
@@ -81,20 +83,44 @@ func (m *Manager) RepairDueObjects(now int64) {
 			for copyCount := range platform.fetchWaiters {
 				for waiters := &platform.fetchWaiters[copyCount]; budget > 0 && platform.fetchCount < maxFetchesPerPlatform && waiters.Len() > 0; budget-- {
 					id, _ := waiters.PopMin()
-					m.repairObject(now, id)
+					m.repairObject(now, id, false)
 				}
 			}
 		}
 		m.repairs.hasFreeSlot = budget == 0
 	}
 	for ; budget > 0 && m.repairs.getFirstDueTime() <= now; budget-- {
-		m.repairObject(now, m.repairs.popFirst())
+		m.repairObject(now, m.repairs.popFirst(), false)
 	}
 }
 
-// repairObject commits the next step toward the replicas that the object should have.
-func (m *Manager) repairObject(now int64, id uint64) {
+// RecordRestoreWait repairs the object of an instance that has not started, for want of its resume point.
+func (m *Manager) RecordRestoreWait(now int64, cellName string, report *ledgerpb.RestoreWaitReport) *ledgerpb.Result {
+	task, refusal := m.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	m.repairObject(now, task.Id, true)
+	return commit.EmptyResult
+}
+
+// needsResumePoint reports whether the task is known to have no running job, which could save its state again. An instance
+// reports that it waits, unless its agent is of release 0.1.0. isWaitReported is set while such a report is handled.
+func (m *Manager) needsResumePoint(task *ledgerpb.Task, isWaitReported bool) bool {
+	if !ledger.IsStarted(task) {
+		return true
+	}
+	return !ledger.HasSavedInstance(task) && (isWaitReported || !m.state.Cell(task.Cell).Record.Agent.GetSupportsRecoveryPoints())
+}
+
+// repairObject commits the next step toward the replicas that the object should have. isWaitReported is as in needsResumePoint.
+func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	old, task := m.state.Object(id), m.state.Task(id)
+	if m.hasNoCopy(old) {
+		m.returning.lostIDs.Insert(id)
+	} else {
+		m.returning.lostIDs.Delete(id)
+	}
 	if old == nil {
 		return
 	}
@@ -108,13 +134,13 @@ func (m *Manager) repairObject(now int64, id uint64) {
 		object.Deleted = true
 	case hasObsoleteState(old):
 		releaseState(object)
-	case m.isUnrecoverable(old, task):
+	case m.hasLostEveryCopy(old, task) && m.needsResumePoint(task, isWaitReported):
 		failed := lifecycle.CopyTask(task)
 		lifecycle.FinishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
 		failed.Failure = ledger.CheckpointDestroyedFailure
 		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
 	default:
-		if repaired := m.repairPoints(now, task, object); repaired != task {
+		if repaired := m.repairPoints(now, task, object, isWaitReported); repaired != task {
 			task = repaired
 			transaction.Tasks = []*ledgerpb.Task{task}
 		}
@@ -143,13 +169,9 @@ func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
 	return max(object.ExpiresAt, object.PinnedUntil)
 }
 
-// isUnrecoverable reports whether task, which may be nil, needs a checkpoint of
-// which no disk has a copy. A running job does not: it can take another one.
-func (m *Manager) isUnrecoverable(object *ledgerpb.Object, task *ledgerpb.Task) bool {
-	if task == nil || len(ledger.GetPoints(task)) > 0 || !ledger.HasData(object.Content) || slices.ContainsFunc(object.Replicas, m.state.HasCopy) {
-		return false
-	}
-	return !ledger.IsStarted(task) || !ledger.HasSavedInstance(task)
+// hasLostEveryCopy reports whether task, which may be nil, would resume from a checkpoint of which no disk has a copy.
+func (m *Manager) hasLostEveryCopy(object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	return task != nil && len(ledger.GetPoints(task)) == 0 && m.hasNoCopy(object)
 }
 
 // isFullyReplicated reports whether the object has exactly the replicas that it needs.
@@ -172,7 +194,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	if ledger.IsStarted(task) {
 		ownCell = task.Cell
 	}
-	isLost := ledger.HasData(object.Content) && !slices.ContainsFunc(object.Replicas, m.state.HasCopy)
+	isLost := m.hasNoCopy(object)
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
 		if isLost && !m.state.IsCurrent(replica) {
@@ -185,12 +207,14 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	}
 	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
 		// A lost cell may return with an earlier disk that has the last copy.
-		mayHaveLastCopy := isLost && ownCell == "" && !ledger.IsEvacuating(m.state.Cell(replica.Cell).Record) && !lifecycle.IsConnected(m.state, replica.Cell)
+		record := m.state.Cell(replica.Cell).Record
+		mayReturn := ownCell == "" && !ledger.IsLeavingService(record) && !record.Telemetry.GetDegraded() && !lifecycle.IsConnected(m.state, replica.Cell)
+		mayHaveLastCopy := isLost && (mayReturn || now < m.returning.searchDeadlines[replica.Cell])
 		isUseless := replica.Retiring && !replica.Verified && !mayHaveLastCopy && !m.isPointNeeded(object, task, replica)
 		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
 	if task.GetMove() == nil {
-		m.reviveReplicas(now, object, task)
+		m.reactivateReplicas(now, object, task)
 		m.choosePartner(now, object, task)
 		m.addMissingReplicas(now, object, task, ownCell)
 		// Without a known copy or a job that makes one, any replica may be on the disk that returns.
@@ -219,10 +243,10 @@ func (m *Manager) sortReplicas(object *ledgerpb.Object, ownCell string) {
 	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
 }
 
-// yieldsToMoves reports whether the object's repair waits for an evacuation. A
+// isDeferredForMoves reports whether the object's repair waits for an evacuation. A
 // copy on a failing cell is still a copy, whereas the jobs on that cell may have
 // none, so in a shard that lacks the backplanes for both, the moves go first.
-func (m *Manager) yieldsToMoves(object *ledgerpb.Object) bool {
+func (m *Manager) isDeferredForMoves(object *ledgerpb.Object) bool {
 	if m.moveCount == 0 || len(m.platforms) >= platformsPerEvacuation*m.evacuatingCellCount {
 		return false
 	}
@@ -283,14 +307,14 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 	}
 }
 
-// isServedBetterByMove reports whether the replica is the only receiver of a move of task, which may be nil, and should
+// isSoleMoveReceiver reports whether the replica is the only receiver of a move of task, which may be nil, and should
 // not fetch the checkpoint first: it holds a later version, or the fetch would cross the source's backplane as well.
-func (m *Manager) isServedBetterByMove(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
-	return slices.Equal(task.GetMove().GetChain(), []string{replica.Cell}) &&
+func (m *Manager) isSoleMoveReceiver(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return ledger.GetOnlyReceiver(task) == replica.Cell &&
 		(replica.Point != nil || m.FindPlatformOf(replica.Cell) == m.FindPlatformOf(task.Cell))
 }
 
-// hasSpareCopy reports whether two other copies remain without the replica, or an operator drains its cell.
+// hasSpareCopy reports whether two other copies remain without the replica, or its cell is leaving service.
 // While most cells are unhealthy one copy may be all that is required, which is too few to release the others.
 func (m *Manager) hasSpareCopy(object *ledgerpb.Object, replica *ledgerpb.Replica) bool {
 	otherCount := 0
@@ -299,7 +323,7 @@ func (m *Manager) hasSpareCopy(object *ledgerpb.Object, replica *ledgerpb.Replic
 			otherCount++
 		}
 	}
-	return otherCount >= ledger.RequiredCopies-1 || m.state.Cell(replica.Cell).Record.Draining
+	return otherCount >= ledger.RequiredCopies-1 || ledger.IsLeavingService(m.state.Cell(replica.Cell).Record)
 }
 
 // admitFetches lets the replicas that lack the content fetch it. It reports
@@ -313,10 +337,10 @@ func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (is
 		}
 		platform := m.FindPlatformOf(replica.Cell)
 		switch {
-		case !replica.Fetching && m.isServedBetterByMove(task, replica):
+		case !replica.Fetching && m.isSoleMoveReceiver(task, replica):
 		case replica.Fetching || isInUse(task, replica):
 			replica.Fetching = true
-		case m.yieldsToMoves(object):
+		case m.isDeferredForMoves(object):
 		case platform.fetchCount < maxFetchesPerPlatform:
 			replica.Fetching = true
 		default:

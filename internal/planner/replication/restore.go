@@ -165,6 +165,24 @@ func adoptCheckpoint(now int64, old *ledgerpb.Task, stored *ledgerpb.Checkpoint,
 	return task
 }
 
+// CheckCancellation returns the refusal of a command that could end a task before a cell has listed its data, or nil.
+func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result {
+	if !m.state.IsReconciling() {
+		return nil
+	}
+	key := command.GetCancel()
+	if approval := command.GetApprove(); approval != nil {
+		key = approval.Key
+	}
+	if command.GetCancelTasks() == nil && !m.state.MayAdoptData(m.state.FindTask(key.GetTenant(), key.GetRequestId())) {
+		return nil
+	}
+	if count := m.countCellsWithoutInventory(""); count > 0 {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and %d cells that may hold the task's outputs have sent no inventory", count)
+	}
+	return nil
+}
+
 // FinishRestore ends the reconciliation. Repair then fails the tasks whose checkpoint no cell holds.
 func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
 	if !m.state.IsReconciling() {
@@ -176,7 +194,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
 	for _, object := range m.state.Objects() {
-		if task := m.state.Task(object.Id); m.isUnrecoverable(object, task) {
+		if task := m.state.Task(object.Id); m.hasLostEveryCopy(object, task) && m.needsResumePoint(task, false) {
 			addTaskName(report, &report.LostCheckpoints, task.Tenant, task.RequestId)
 			report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
 		}

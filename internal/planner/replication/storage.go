@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -87,4 +89,41 @@ func (m *Manager) claimStorage(now int64, object *ledgerpb.Object, task *ledgerp
 		}
 	}
 	task.StorageCells = nil
+}
+
+// A replica holds up to three versions at once: the acknowledged one, a recovery point, and one in transit.
+// Few jobs have all three, so an object reserves the third only once its job has a checkpoint and plans points.
+
+// reservePointStorage adds the third version to the object of task, a new record, if it needs one.
+func (m *Manager) reservePointStorage(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
+	hasPoints := task.Recovery.GetLocalInterval() > 0 && ledger.IsStarted(task) || len(ledger.GetPoints(task)) > 0
+	if hasPoints && !ledger.IsFinished(task) && m.countMissingPointBytes(task) > 0 {
+		m.GrowForPoints(m.IncludeObject(transaction, task), task)
+	}
+}
+
+// GrowForPoints makes object, a mutable record, reserve a recovery point beside the task's checkpoint, if it has one.
+func (m *Manager) GrowForPoints(object *ledgerpb.Object, task *ledgerpb.Task) {
+	if ledger.HasData(task.Checkpoint.GetContent()) {
+		object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytesWithPoints(task.Spec))
+	}
+}
+
+// countMissingPointBytes returns what GrowForPoints would add to each replica of the task's committed object.
+func (m *Manager) countMissingPointBytes(task *ledgerpb.Task) int64 {
+	if !ledger.HasData(task.Checkpoint.GetContent()) {
+		return 0
+	}
+	return max(0, ledger.ComputeReservedBytesWithPoints(task.Spec)-m.state.Object(task.Id).GetReservedBytes())
+}
+
+// HasStorageForPoints reports whether the task's replicas, and the named cell as one of them, have the storage for GrowForPoints.
+func (m *Manager) HasStorageForPoints(task *ledgerpb.Task, cellName string) bool {
+	missingBytes, object := m.countMissingPointBytes(task), m.state.Object(task.Id)
+	if missingBytes == 0 {
+		return true
+	}
+	hasRoom := func(name string, byteCount int64) bool { return m.state.Cell(name).GetVacancy().Storage >= byteCount }
+	return (ledger.FindReplica(object, cellName) != nil || hasRoom(cellName, object.GetReservedBytes()+missingBytes)) &&
+		!slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool { return !hasRoom(replica.Cell, missingBytes) })
 }

@@ -16,6 +16,8 @@ const (
 	// which outlasts the backlog of a failover. Up to maxSpareSaturation it can take more.
 	minSaturation, maxSpareSaturation = 0.7, 0.4
 	minSaturatedRounds                = 8
+	// A move of slots lowers the rate of a saturated cluster for about minSlotMoveRounds, so a shorter overload moves none.
+	minSlotMoveRounds = 30
 	// An overloaded shard gives up one in slotStepDivisor of its slots at a time.
 	slotStepDivisor = 6
 	// A shard's slots stay within these multiples of its share of the platforms, whose power its tasks use first.
@@ -73,7 +75,8 @@ func (b *Balancer) isOverloaded(shard int) bool {
 func (b *Balancer) moveLeader(edited directory.Directory) bool {
 	for shard, leader := range b.leaders {
 		replicas := edited.Shards[shard].Replicas
-		if !b.isOverloaded(shard) || replicas[0] != leader {
+		// A preferred leader that answers is about to take over.
+		if _, hasAnswered := b.reports[replicas[0]]; !b.isOverloaded(shard) || hasAnswered && replicas[0] != leader {
 			continue
 		}
 		targetIndex, maxRate := 0, (b.sumRates(leader)-b.loads[shard].CommandsPerSecond)/2
@@ -110,7 +113,7 @@ func (b *Balancer) moveSlots(edited directory.Directory) bool {
 	for shard, platformCount := range edited.CountPlatforms() {
 		share := float64(platformCount*slot.Count) / float64(max(1, len(edited.Platforms)))
 		step := max(1, max(slotCounts[shard], int(share))/slotStepDivisor)
-		if b.isOverloaded(shard) {
+		if b.saturatedRounds[shard] >= minSlotMoveRounds {
 			allowances[shard] = -max(0, min(step, slotCounts[shard]-int(minSlotRatio*share)))
 		} else if !isBusy(b.loads[shard]) {
 			allowances[shard] = max(0, min(step, int(maxSlotRatio*share)-slotCounts[shard]))

@@ -67,11 +67,11 @@ func TestSlotsLeaveOnlyAShardThatStaysSaturatedBesideSpareOnes(t *testing.T) {
 		roundCount, expectedStepCount int
 		expected                      []int
 	}{
-		"no overload":     {[4]float64{300, 300, 300, 300}, 100, 0, []int{256, 256, 256, 256}},
-		"all overloaded":  {[4]float64{100, 200, 200, 200}, 100, 0, []int{256, 256, 256, 256}},
-		"short overload":  {[4]float64{180, 300, 300, 300}, minSaturatedRounds - 1, 0, []int{256, 256, 256, 256}},
-		"a slow server":   {[4]float64{180, 300, 300, 300}, 100, 2, []int{172, 284, 284, 284}},
-		"the lower limit": {[4]float64{1, 400, 400, 400}, 100, 4, []int{128, 299, 299, 298}},
+		"no overload":     {[4]float64{300, 300, 300, 300}, 200, 0, []int{256, 256, 256, 256}},
+		"all overloaded":  {[4]float64{100, 200, 200, 200}, 200, 0, []int{256, 256, 256, 256}},
+		"short overload":  {[4]float64{180, 300, 300, 300}, minSlotMoveRounds - 1, 0, []int{256, 256, 256, 256}},
+		"a slow server":   {[4]float64{180, 300, 300, 300}, 200, 2, []int{172, 284, 284, 284}},
+		"the lower limit": {[4]float64{1, 400, 400, 400}, 200, 4, []int{128, 299, 299, 298}},
 	} {
 		current := newDirectory([]string{"a", "b"}, []string{"b", "c"}, []string{"c", "d"}, []string{"d", "a"})
 		capacities := map[string]float64{"a": test.capacities[0], "b": test.capacities[1], "c": test.capacities[2], "d": test.capacities[3]}
@@ -87,6 +87,18 @@ func TestLeaderLeavesAServerThatLeadsTwoShardsForAnIdleOne(t *testing.T) {
 	stepCount := playRounds(current, map[string]float64{"a": 600, "b": 600}, slot.Count, 100)
 	if leaders := current.Shards[0].Replicas[0] + current.Shards[1].Replicas[0]; leaders != "ba" || stepCount != 1 || current.SlotTableVersion != 0 {
 		t.Errorf("leaders = %s after %d steps and %d moves of slots, expected ba after 1 and 0", leaders, stepCount, current.SlotTableVersion)
+	}
+}
+
+func TestLeaderThatAnElectionChoseMovesWhileThePreferredOneIsDown(t *testing.T) {
+	current := newDirectory([]string{"down", "a", "b"}, []string{"a", "down"})
+	reports := Reports{"a": {{Shard: 0, Saturation: 1, CommandsPerSecond: 500}, {Shard: 1, Saturation: 1, CommandsPerSecond: 500}}, "b": nil}
+	var balancer Balancer
+	for range minSaturatedRounds {
+		balancer.RecordRound(directory.NewView(current), reports)
+	}
+	if balancer.Rebalance(current); current.Shards[0].Replicas[0] != "b" {
+		t.Errorf("replicas = %v, expected b first", current.Shards[0].Replicas)
 	}
 }
 

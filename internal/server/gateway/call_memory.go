@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
-	"github.com/kobalt-orbital/umbra/internal/server/admission"
 )
 
 // One pool bounds the memory of the API's clients. Each of them has one account

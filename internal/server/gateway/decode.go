@@ -83,7 +83,7 @@ func decodeIntoTargets(description grpc.ServiceDesc) *grpc.ServiceDesc {
 			if err != nil {
 				return nil, err
 			}
-			return newChargedResponse(meter, response)
+			return newChargedResponse(ctx, response)
 		}
 	}
 	for index, method := range description.Streams {
@@ -107,7 +107,7 @@ func (s *targetStream) RecvMsg(message any) (err error) {
 }
 
 func (s *targetStream) SendMsg(message any) error {
-	response, err := newChargedResponse(getCallMeter(s.Context()), message)
+	response, err := newChargedResponse(s.Context(), message)
 	if err != nil {
 		return err
 	}

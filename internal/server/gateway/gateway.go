@@ -1,4 +1,4 @@
-// Package gateway serves gRPC, Connect JSON, web pages and a raw protocol on one TLS port.
+// Package gateway serves gRPC, Connect JSON, web pages, framed streams and a raw protocol on one TLS port.
 //
 // The port is split by ALPN. gRPC libraries offer only "h2", and reach grpc-go,
 // which takes half the CPU of a handler behind net/http. Browsers and curl also
@@ -30,8 +30,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/tap"
 
+	"github.com/kobalt-orbital/umbra/internal/base/admission"
+	"github.com/kobalt-orbital/umbra/internal/base/framed"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
-	"github.com/kobalt-orbital/umbra/internal/server/admission"
 )
 
 const (
@@ -48,6 +49,10 @@ const (
 	acceptRetryDelay    = 50 * time.Millisecond
 )
 
+var errRawOnly = errors.New("the gateway serves only " + RawProtocol + " at present")
+
+var defaultKeepalive = keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
+
 // Config configures a Gateway.
 type Config struct {
 	Credentials *pki.Credentials
@@ -58,6 +63,10 @@ type Config struct {
 	StreamInterceptor grpc.StreamServerInterceptor
 	// ServeRaw serves and closes a RawProtocol connection.
 	ServeRaw func(*tls.Conn)
+	// IsRawOnly, if set, reports whether every other connection is closed before its handshake.
+	IsRawOnly func() bool
+	// FramedMethod, if set, is the full name of the bidirectional method that nodes may also call over framed.Protocol.
+	FramedMethod string
 	// StalledResponseAge is the age at which an unread response loses its connection, if its account needs the memory. The default is 10 s.
 	StalledResponseAge time.Duration
 	// NodeKeepalive, if set, replaces the keepalive of the connections that present a certificate.
@@ -73,6 +82,10 @@ type Gateway struct {
 	connectServer            *connect.Server
 	httpServer               *http.Server
 	mux                      *http.ServeMux
+	// handleFramed is nil without a FramedMethod. Its streams end with lifetime.
+	handleFramed func(*framed.Stream) error
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
 
 	clientQueue, nodeQueue, httpQueue *connectionQueue
 	callPacer, handshakePacer         pacer
@@ -85,7 +98,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux(), memory: newMemoryPool()}
 	g.callPacer, g.handshakePacer = newPacer(callsPerRound), newPacer(handshakesPerRound)
-	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
+	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
 	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(g.admitCall))
 	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive),
 		// TLS already buffers a whole record, and a second buffer would take 32 KiB for each agent.
@@ -143,6 +156,7 @@ func (g *Gateway) RegisterService(description *grpc.ServiceDesc, implementation 
 	g.clientServer.RegisterService(decodeIntoTargets(*description), implementation)
 	g.nodeServer.RegisterService(description, implementation)
 	g.registerConnectService(description, implementation)
+	g.registerFramedMethod(description, implementation)
 }
 
 // GetServiceInfo lists the registered services, as gRPC reflection needs.
@@ -184,8 +198,9 @@ func (g *Gateway) Drain() {
 	go func() { _ = g.httpServer.Shutdown(context.Background()) }()
 }
 
-// Close closes every gRPC and HTTP connection.
+// Close closes every connection but those of RawProtocol.
 func (g *Gateway) Close() {
+	g.endLifetime()
 	g.clientServer.Stop()
 	g.nodeServer.Stop()
 	g.httpServer.Close()
@@ -193,7 +208,7 @@ func (g *Gateway) Close() {
 
 func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 	var offersHTTP1 atomic.Bool
-	connection := tls.Server(tcpConnection, g.handshakePacer.paceHandshake(g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
+	connection := tls.Server(tcpConnection, g.admitHandshake(g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
 		offersHTTP1.Store(slices.Contains(offered, "http/1.1"))
 		return selectProtocol(offered)
 	})))
@@ -218,6 +233,8 @@ func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 	switch {
 	case state.NegotiatedProtocol == RawProtocol:
 		g.config.ServeRaw(connection)
+	case state.NegotiatedProtocol == framed.Protocol:
+		g.serveFramed(connection)
 	case state.NegotiatedProtocol != "h2" || offersHTTP1.Load():
 		g.httpQueue.push(connection)
 	case len(state.PeerCertificates) > 0:
@@ -231,8 +248,29 @@ func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 	}
 }
 
+// admitHandshake makes config wait for a turn before its cryptography, or refuse the connection. The log's connections always pass.
+func (g *Gateway) admitHandshake(config *tls.Config) *tls.Config {
+	getConfig := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, RawProtocol) {
+			return getConfig(hello)
+		}
+		if g.config.IsRawOnly != nil && g.config.IsRawOnly() {
+			// A client retries after a closed connection, but may not after a TLS alert.
+			return nil, errors.Join(errRawOnly, hello.Conn.Close())
+		}
+		ctx, cancel := context.WithTimeout(hello.Context(), maxHandshakeWait)
+		defer cancel()
+		if !g.handshakePacer.waitForTurn(ctx.Done()) {
+			return nil, ctx.Err()
+		}
+		return getConfig(hello)
+	}
+	return config
+}
+
 func selectProtocol(offered []string) string {
-	for _, protocol := range []string{RawProtocol, "h2"} {
+	for _, protocol := range []string{RawProtocol, framed.Protocol, "h2"} {
 		if slices.Contains(offered, protocol) {
 			return protocol
 		}

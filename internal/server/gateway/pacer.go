@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -41,7 +38,8 @@ func newPacer(batchSize int) pacer {
 func (p pacer) waitForTurn(cancelled <-chan struct{}) bool {
 	select {
 	case admittedCount := <-p.admittedCounts:
-		if admittedCount++; admittedCount == p.batchSize {
+		admittedCount++
+		if admittedCount == p.batchSize {
 			startTime := time.Now()
 			runtime.Gosched()
 			nextBatchSize := max(1, p.batchSize/int(1+time.Since(startTime)/slowRound))
@@ -52,18 +50,4 @@ func (p pacer) waitForTurn(cancelled <-chan struct{}) bool {
 	case <-cancelled:
 		return false
 	}
-}
-
-// paceHandshake makes config wait for a turn before its cryptography. The log's connections do not wait.
-func (p pacer) paceHandshake(config *tls.Config) *tls.Config {
-	getConfig := config.GetConfigForClient
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		ctx, cancel := context.WithTimeout(hello.Context(), maxHandshakeWait)
-		defer cancel()
-		if !slices.Contains(hello.SupportedProtos, RawProtocol) && !p.waitForTurn(ctx.Done()) {
-			return nil, ctx.Err()
-		}
-		return getConfig(hello)
-	}
-	return config
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"container/list"
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -123,18 +125,23 @@ func (b *unreadResponses) releaseConnection(connection *trackedConn) {
 	}
 }
 
-// chargedResponse carries a response's charge to boundedGRPCCodec.
+// chargedResponse carries a response's charge to boundedGRPCCodec. It is then both the encoded
+// response and the pool of its memory, and so learns when grpc-go is done with it.
 type chargedResponse struct {
-	message any
-	charge  *responseCharge
+	mem.Buffer
+	mem.BufferPool
+	ctx      context.Context
+	message  any
+	charge   *responseCharge
+	wasFreed atomic.Bool
 }
 
-func newChargedResponse(meter *CallMeter, message any) (any, error) {
-	charge, err := meter.chargeResponse(message, 1)
+func newChargedResponse(ctx context.Context, message any) (any, error) {
+	charge, err := getCallMeter(ctx).chargeResponse(message, 1)
 	if err != nil {
 		return nil, err
 	}
-	return chargedResponse{message, charge}, nil
+	return &chargedResponse{BufferPool: mem.DefaultBufferPool(), ctx: ctx, message: message, charge: charge}, nil
 }
 
 // Marshal encodes a chargedResponse. grpc-go queues the result and ends the call
@@ -142,26 +149,31 @@ func newChargedResponse(meter *CallMeter, message any) (any, error) {
 func (c boundedGRPCCodec) Marshal(value any) (mem.BufferSlice, error) {
 	// grpc-go returns no smaller buffer to its pool.
 	const minPooledBytes = 2 << 10
-	response := value.(chargedResponse)
+	response := value.(*chargedResponse)
 	encoded, err := c.CodecV2.Marshal(response.message)
+	response.message = nil // The charge covers only the encoding.
 	if err != nil {
 		response.charge.release()
 		return nil, err
 	}
 	defer encoded.Free()
-	pool := releasingPool{mem.DefaultBufferPool(), response.charge}
-	buffer := pool.Get(max(encoded.Len(), minPooledBytes))
+	buffer := response.Get(max(encoded.Len(), minPooledBytes))
 	*buffer = (*buffer)[:encoded.CopyTo(*buffer)]
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+	response.Buffer = mem.NewBuffer(buffer, response)
+	return mem.BufferSlice{response}, nil
 }
 
-// releasingPool releases charge when it gets a buffer back.
-type releasingPool struct {
-	mem.BufferPool
-	charge *responseCharge
+// Put is called once the buffer has no reference.
+func (r *chargedResponse) Put(buffer *[]byte) {
+	r.charge.release()
+	r.BufferPool.Put(buffer)
 }
 
-func (p releasingPool) Put(buffer *[]byte) {
-	p.charge.release()
-	p.BufferPool.Put(buffer)
+// Free drops one reference. grpc-go never drops that of a message which it queues just after a reset of
+// its stream. The first call precedes the return of SendMsg, so ctx has then ended only by such a reset.
+func (r *chargedResponse) Free() {
+	if isReset := r.ctx.Err() != nil; !r.wasFreed.Swap(true) && isReset {
+		r.charge.release()
+	}
+	r.Buffer.Free()
 }

@@ -64,7 +64,8 @@ func sniffProtocol(connection net.Conn) (replayed *replayedConn, isPlainHTTP boo
 				replayed.unread.Truncate(frameOffset)
 			}
 		case *http2.MetaHeadersFrame:
-			if hasRequest = true; isGRPCRequest(frame) {
+			hasRequest = true
+			if isGRPCRequest(frame) {
 				return replayed, false
 			}
 		}

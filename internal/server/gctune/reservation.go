@@ -46,12 +46,8 @@ func (r *reservation) adviseBlocks(usedBytes uint64) {
 }
 
 // reserveBlocks grows the heap without touching it, and frees it again. The result may be empty.
-func reserveBlocks() (reserved reservation) {
-	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
-		return reserved
-	}
-	byteCount := int(min(system.Totalram*uint64(system.Unit)/4, maxReservedBytes))
+func reserveBlocks(memoryBytes uint64) (reserved reservation) {
+	byteCount := int(min(memoryBytes/4, maxReservedBytes))
 	// The runtime would crash where a limit on the address space or on overcommit refuses the mapping.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {

@@ -178,7 +178,8 @@ func (s *peerService) Forward(stream shardpb.PeerService_ForwardServer) error {
 				go func() {
 					answer := s.router.serveCall(ctx, call)
 					// The end of ctx is the end of the link, not the call's own error.
-					if answer.Id = call.Id; ctx.Err() == nil {
+					answer.Id = call.Id
+					if ctx.Err() == nil {
 						answers.add(answer)
 					}
 				}()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // messageBytes is the size at which a stream message takes no more items.
@@ -16,19 +18,16 @@ const messageBytes = 1 << 20
 type outbox[M proto.Message] struct {
 	mutex sync.Mutex
 	items []M
-	ready chan struct{}
+	ready wait.Signal
 }
 
-func newOutbox[M proto.Message]() *outbox[M] { return &outbox[M]{ready: make(chan struct{}, 1)} }
+func newOutbox[M proto.Message]() *outbox[M] { return &outbox[M]{ready: wait.NewSignal()} }
 
 func (o *outbox[M]) add(item M) {
 	o.mutex.Lock()
 	o.items = append(o.items, item)
 	o.mutex.Unlock()
-	select {
-	case o.ready <- struct{}{}:
-	default:
-	}
+	o.ready.Notify()
 }
 
 // run sends the items until ctx ends or send fails, and an empty batch on each heartbeat.

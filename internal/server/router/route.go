@@ -129,7 +129,8 @@ func (r *Router) routeCall(ctx context.Context, call *shardpb.Call) (*shardpb.An
 			return unwrapAnswer(answer)
 		}
 		outage := route.recordFailure(target)
-		if redirectTarget = answer.Redirect.Leader; !isRedirected && redirectTarget != "" && redirectTarget != target {
+		redirectTarget = answer.Redirect.Leader
+		if !isRedirected && redirectTarget != "" && redirectTarget != target {
 			continue
 		}
 		redirectTarget = ""

@@ -72,15 +72,6 @@ func (r *Router) FindLeader(shardID uint32) string {
 	return leader
 }
 
-// Execute runs one command; see ExecuteBatch.
-func (r *Router) Execute(ctx context.Context, shardID uint32, command *ledgerpb.Command) (*ledgerpb.Result, error) {
-	results, err := r.ExecuteBatch(ctx, shardID, []*ledgerpb.Command{command})
-	if err != nil {
-		return nil, err
-	}
-	return results[0], nil
-}
-
 // ExecuteBatch returns the committed result of each command. Overload is the
 // result REFUSAL_EXHAUSTED. After a failover it sends the commands again, so
 // one may run twice. Commands and results must not be modified afterwards.

@@ -117,13 +117,15 @@ func (c *testCluster) submit(s *testServer, requestID string) (task *ledgerpb.Ta
 	c.t.Helper()
 	spec := &ledgerpb.Spec{Power: 1, MinPower: 1, Duration: 1000, MaxDuration: 1000, MaxAttempts: 1, Deadline: 1, Priority: 2}
 	c.waitUntil("the shard answers", func() bool {
-		result, err := s.Execute(c.t.Context(), 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{
+		results, err := s.ExecuteBatch(c.t.Context(), 0, []*ledgerpb.Command{{Kind: &ledgerpb.Command_Submit{
 			Submit: &ledgerpb.SubmitCommand{Tenant: "a", RequestId: requestID, Spec: spec},
-		}})
+		}}})
 		if err != nil && status.Code(err) != codes.Unavailable {
 			c.t.Fatal(err)
 		}
-		task = result.GetTask()
+		if err == nil {
+			task = results[0].Task
+		}
 		return task != nil
 	})
 	return task

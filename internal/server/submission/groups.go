@@ -162,7 +162,7 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
 	// The choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
 	owner := shards[slot.Compute(group.tenant, group.name)%len(shards)]
-	pointer, err := r.keepPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
+	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
 	if err != nil {
 		return 0, err
 	}
@@ -172,15 +172,15 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 
 // ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.
 func (r *Router) ExtendPointers(ctx context.Context, task *ledgerpb.Task, deadline int64) error {
-	_, err := r.keepPointer(ctx, &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, deadline, nil)
+	_, err := r.extendPointer(ctx, &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, deadline, nil)
 	if group := task.Spec.Pipeline.GetGroup(); group != "" && err == nil {
-		_, err = r.keepPointer(ctx, MakeGroupKey(task.Tenant, group), deadline, nil)
+		_, err = r.extendPointer(ctx, MakeGroupKey(task.Tenant, group), deadline, nil)
 	}
 	return err
 }
 
-// keepPointer returns the pointer of key once that covers deadline. If there is none, it creates one to owner, or returns nil if that is nil.
-func (r *Router) keepPointer(ctx context.Context, key *ledgerpb.TaskKey, deadline int64, owner *uint32) (*ledgerpb.Task, error) {
+// extendPointer returns the pointer of key once that covers deadline. If there is none, it creates one to owner, or returns nil if that is nil.
+func (r *Router) extendPointer(ctx context.Context, key *ledgerpb.TaskKey, deadline int64, owner *uint32) (*ledgerpb.Task, error) {
 	for {
 		// The version may be older than the table that selects the home, but not newer.
 		submit := &ledgerpb.SubmitCommand{

@@ -173,12 +173,7 @@ func (r *Router) recordResult(ctx context.Context, shard uint32, entry *Entry, r
 			entry.Task, entry.Err = r.matchDecryptedTask(ctx, shard, entry.Command, entry.Err)
 		}
 	}
-	switch {
-	case entry.Err != nil:
-	case !IsPointer(entry.Task):
-		r.shardHealth[shard].recordDecision(entry.Task.Decision)
+	if entry.Err == nil && !IsPointer(entry.Task) {
 		r.OnDecision(entry.Task.Decision)
-	case entry.Command.OverflowTo != nil:
-		r.shardHealth[shard].recordSample(maxDeferralRate)
 	}
 }

@@ -1,58 +1,37 @@
 package submission
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
+// Differences of planner.Pressure.Permille. journal/sharding.md has the figures.
 const (
-	// maxDeferralRate is the deferral rate of a shard that starts no new task at once.
-	maxDeferralRate = 1 << 16
-	// deferralRateWindow is the number of decisions that a shard's deferral rate averages.
-	deferralRateWindow = 32
-	// overflowMargin is the least difference in deferral rate that is worth a second commit.
-	overflowMargin = maxDeferralRate / 16
-	// lowDeferralRate marks a shard that starts most tasks, or has had too few to
-	// tell. It is worth a try whatever the home's deferral rate, which at a low request
-	// rate says little.
-	lowDeferralRate = maxDeferralRate / 4
+	// overflowMargin is the least difference between two shards that is worth a second commit.
+	overflowMargin = 50
+	// A shard at or below idlePressure has power that nothing waits for, and is worth a try whatever the home's pressure.
+	idlePressure = -100
 )
 
-// shardHealth is what this server has observed of a shard.
+// shardHealth is what the last probe of a shard has shown.
 type shardHealth struct {
-	// isAvailable is the result of the last probe.
 	isAvailable atomic.Bool
-	// hasSchedulableCell is false for a new shard until its agents connect. Such a shard gets no overflow.
-	hasSchedulableCell atomic.Bool
-	// deferralRate is a moving average of the first decisions that did not start
-	// their task, scaled to maxDeferralRate. It needs no reports between shards.
-	// Each probe lowers it a little, so that an avoided shard is tried again.
-	deferralRate atomic.Int64
+	// maxCellPower is 0 for a new shard until its agents connect.
+	pressure, maxCellPower atomic.Int64
 }
 
-func (h *shardHealth) recordDecision(decision *ledgerpb.Decision) {
-	if decision.GetVersion() != 1 || decision.Outcome == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
-		return
+// rank orders the shards for a task that needs minPower, best first.
+func (h *shardHealth) rank(minPower int64) int64 {
+	if h.maxCellPower.Load() < minPower {
+		return math.MaxInt64
 	}
-	if ledger.IsAccepting(decision.Outcome) {
-		h.recordSample(0)
-	} else {
-		h.recordSample(maxDeferralRate)
-	}
-}
-
-// recordSample may lose a concurrent update, which an estimate tolerates.
-func (h *shardHealth) recordSample(sample int64) {
-	deferralRate := h.deferralRate.Load()
-	if step := (sample - deferralRate) / deferralRateWindow; step != 0 {
-		h.deferralRate.Store(deferralRate + step)
-	}
+	return h.pressure.Load()
 }
 
 // RecordProbe takes the result of an empty query of shard, which is nil if the query failed.
@@ -60,8 +39,8 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 	health := &r.shardHealth[shard]
 	health.isAvailable.Store(result != nil)
 	if result != nil {
-		health.hasSchedulableCell.Store(result.HasSchedulableCell)
-		health.deferralRate.Add(-health.deferralRate.Load() / 64)
+		health.pressure.Store(result.PressurePermille)
+		health.maxCellPower.Store(result.MaxCellPower)
 	}
 }
 
@@ -85,26 +64,26 @@ func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.Submi
 	if len(eligible) == 0 {
 		return
 	}
-	other, isAvailable := r.SelectShard(eligible, home)
+	minPower := submit.Spec.MinPower
+	other, isAvailable := r.SelectShard(eligible, minPower, home)
 	if !slices.Contains(eligible, home) {
 		submit.ForwardTo = new(other)
-	} else if health := &r.shardHealth[other]; isAvailable && health.hasSchedulableCell.Load() &&
-		health.deferralRate.Load() <= max(lowDeferralRate, r.shardHealth[home].deferralRate.Load()-overflowMargin) {
+	} else if isAvailable && r.shardHealth[other].rank(minPower) <= max(idlePressure, r.shardHealth[home].rank(minPower)-overflowMargin) {
 		submit.OverflowTo = new(other)
 	}
 }
 
-// SelectShard returns the one with the lower deferral rate of two available shards drawn at random,
+// SelectShard returns the better of two available shards drawn at random for a task that needs minPower,
 // which keeps the servers from all choosing the same one. If none is available
 // but those in excluded, it returns the first and false.
-func (r *Router) SelectShard(shards []uint32, excluded ...uint32) (selected uint32, isAvailable bool) {
+func (r *Router) SelectShard(shards []uint32, minPower int64, excluded ...uint32) (selected uint32, isAvailable bool) {
 	selected = shards[0]
 	for range 2 {
 		start := r.DrawIndex(len(shards))
 		for offset := range shards {
 			shard := shards[(start+offset)%len(shards)]
 			if health := &r.shardHealth[shard]; health.isAvailable.Load() && !slices.Contains(excluded, shard) {
-				if !isAvailable || health.deferralRate.Load() < r.shardHealth[selected].deferralRate.Load() {
+				if !isAvailable || health.rank(minPower) < r.shardHealth[selected].rank(minPower) {
 					selected, isAvailable = shard, true
 				}
 				break

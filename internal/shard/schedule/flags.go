@@ -10,14 +10,14 @@ import (
 // FlagTracker derives each platform's schedule flags from the changes that it observes.
 type FlagTracker struct {
 	cellPlatforms map[string]string
-	// movePlatforms holds the source platform of each evacuating task, and moveCounts their number by platform.
-	movePlatforms map[uint64]string
+	// movePlatforms holds the platforms that yield to each evacuating task, and moveCounts their number by platform.
+	movePlatforms map[uint64][]string
 	moveCounts    map[string]int
 }
 
 // NewFlagTracker returns the tracker of an empty ledger.
 func NewFlagTracker() *FlagTracker {
-	return &FlagTracker{cellPlatforms: map[string]string{}, movePlatforms: map[uint64]string{}, moveCounts: map[string]int{}}
+	return &FlagTracker{cellPlatforms: map[string]string{}, movePlatforms: map[uint64][]string{}, moveCounts: map[string]int{}}
 }
 
 // MakeFlags returns the flags of the platform's cells.
@@ -34,13 +34,31 @@ func (t *FlagTracker) Observe(change *ledger.Change, notify func(platform string
 		}
 	}
 	for _, task := range change.Tasks {
-		if isEvacuating(task.Old) && !isEvacuating(task.New) {
-			t.countMove(t.movePlatforms[task.Old.Id], -1, notify)
-			delete(t.movePlatforms, task.Old.Id)
-		} else if !isEvacuating(task.Old) && isEvacuating(task.New) {
-			t.movePlatforms[task.New.Id] = t.cellPlatforms[task.New.Cell]
-			t.countMove(t.movePlatforms[task.New.Id], 1, notify)
+		if task.Old.GetMove().GetAttempt() == task.New.GetMove().GetAttempt() {
+			continue
 		}
+		if isEvacuating(task.Old) {
+			for _, platform := range t.movePlatforms[task.Old.Id] {
+				t.countMove(platform, -1, notify)
+			}
+			delete(t.movePlatforms, task.Old.Id)
+		}
+		if isEvacuating(task.New) {
+			t.addMove(task.New, notify)
+		}
+	}
+}
+
+// addMove counts the move on its source's platform. The only copy of a failing cell's
+// state also takes the receiver's, since a backplane knows no priorities.
+func (t *FlagTracker) addMove(task *ledgerpb.Task, notify func(platform string)) {
+	platforms := []string{t.cellPlatforms[task.Cell]}
+	if receiver := ledger.GetOnlyReceiver(task); receiver != "" {
+		platforms = append(platforms, t.cellPlatforms[receiver])
+	}
+	t.movePlatforms[task.Id] = platforms
+	for _, platform := range platforms {
+		t.countMove(platform, 1, notify)
 	}
 }
 

@@ -52,7 +52,7 @@ type Query struct {
 	//	*Query_Account
 	//	*Query_Requests
 	//	*Query_SlotRequests
-	//	*Query_ShortTenants
+	//	*Query_QuotaLimitedTenants
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -263,10 +263,10 @@ func (x *Query) GetSlotRequests() *SlotSet {
 	return nil
 }
 
-func (x *Query) GetShortTenants() bool {
+func (x *Query) GetQuotaLimitedTenants() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*Query_ShortTenants); ok {
-			return x.ShortTenants
+		if x, ok := x.Kind.(*Query_QuotaLimitedTenants); ok {
+			return x.QuotaLimitedTenants
 		}
 	}
 	return false
@@ -368,9 +368,9 @@ type Query_SlotRequests struct {
 	SlotRequests *SlotSet `protobuf:"bytes,19,opt,name=slot_requests,json=slotRequests,proto3,oneof"`
 }
 
-type Query_ShortTenants struct {
-	// short_tenants.
-	ShortTenants bool `protobuf:"varint,30,opt,name=short_tenants,json=shortTenants,proto3,oneof"`
+type Query_QuotaLimitedTenants struct {
+	// quota_limited_tenants.
+	QuotaLimitedTenants bool `protobuf:"varint,30,opt,name=quota_limited_tenants,json=quotaLimitedTenants,proto3,oneof"`
 }
 
 func (*Query_Task) isQuery_Kind() {}
@@ -407,7 +407,7 @@ func (*Query_Requests) isQuery_Kind() {}
 
 func (*Query_SlotRequests) isQuery_Kind() {}
 
-func (*Query_ShortTenants) isQuery_Kind() {}
+func (*Query_QuotaLimitedTenants) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -575,12 +575,14 @@ type QueryResult struct {
 	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
 	// The shard is being restored, so it may have lost pointers.
 	Reconciling bool `protobuf:"varint,16,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
-	// Set for a query without a kind.
-	HasSchedulableCell bool `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
+	// These are set for a query without a kind; see planner.Pressure. Release 0.1.0 knows only the first.
+	HasSchedulableCell bool  `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
+	PressurePermille   int64 `protobuf:"zigzag64,18,opt,name=pressure_permille,json=pressurePermille,proto3" json:"pressure_permille,omitempty"`
+	MaxCellPower       int64 `protobuf:"varint,19,opt,name=max_cell_power,json=maxCellPower,proto3" json:"max_cell_power,omitempty"`
 	// Some of the tenants that their share of a quota has held back.
-	ShortTenants  []string `protobuf:"bytes,30,rep,name=short_tenants,json=shortTenants,proto3" json:"short_tenants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QuotaLimitedTenants []string `protobuf:"bytes,30,rep,name=quota_limited_tenants,json=quotaLimitedTenants,proto3" json:"quota_limited_tenants,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -732,9 +734,23 @@ func (x *QueryResult) GetHasSchedulableCell() bool {
 	return false
 }
 
-func (x *QueryResult) GetShortTenants() []string {
+func (x *QueryResult) GetPressurePermille() int64 {
 	if x != nil {
-		return x.ShortTenants
+		return x.PressurePermille
+	}
+	return 0
+}
+
+func (x *QueryResult) GetMaxCellPower() int64 {
+	if x != nil {
+		return x.MaxCellPower
+	}
+	return 0
+}
+
+func (x *QueryResult) GetQuotaLimitedTenants() []string {
+	if x != nil {
+		return x.QuotaLimitedTenants
 	}
 	return nil
 }
@@ -1075,7 +1091,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xfd\x05\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\x8c\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1098,8 +1114,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"cellRecord\x12\x1a\n" +
 	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
 	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
-	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x12%\n" +
-	"\rshort_tenants\x18\x1e \x01(\bH\x00R\fshortTenants\x12!\n" +
+	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x124\n" +
+	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12!\n" +
 	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
@@ -1108,7 +1124,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xfc\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xde\x06\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1128,8 +1144,10 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
 	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
 	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x120\n" +
-	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12#\n" +
-	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xcf\x03\n" +
+	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12+\n" +
+	"\x11pressure_permille\x18\x12 \x01(\x12R\x10pressurePermille\x12$\n" +
+	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
+	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1249,7 +1267,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Account)(nil),
 		(*Query_Requests)(nil),
 		(*Query_SlotRequests)(nil),
-		(*Query_ShortTenants)(nil),
+		(*Query_QuotaLimitedTenants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -426,15 +426,15 @@ func (m *Query_SlotRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Query_ShortTenants) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Query_QuotaLimitedTenants) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Query_ShortTenants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Query_QuotaLimitedTenants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i--
-	if m.ShortTenants {
+	if m.QuotaLimitedTenants {
 		dAtA[i] = 1
 	} else {
 		dAtA[i] = 0
@@ -625,16 +625,30 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ShortTenants) > 0 {
-		for iNdEx := len(m.ShortTenants) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ShortTenants[iNdEx])
-			copy(dAtA[i:], m.ShortTenants[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShortTenants[iNdEx])))
+	if len(m.QuotaLimitedTenants) > 0 {
+		for iNdEx := len(m.QuotaLimitedTenants) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.QuotaLimitedTenants[iNdEx])
+			copy(dAtA[i:], m.QuotaLimitedTenants[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuotaLimitedTenants[iNdEx])))
 			i--
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.MaxCellPower != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCellPower))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.PressurePermille != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.PressurePermille)<<1)^uint64((m.PressurePermille>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HasSchedulableCell {
 		i--
@@ -1481,7 +1495,7 @@ func (m *Query_SlotRequests) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Query_ShortTenants) SizeVT() (n int) {
+func (m *Query_QuotaLimitedTenants) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1688,8 +1702,14 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.HasSchedulableCell {
 		n += 3
 	}
-	if len(m.ShortTenants) > 0 {
-		for _, s := range m.ShortTenants {
+	if m.PressurePermille != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.PressurePermille))
+	}
+	if m.MaxCellPower != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxCellPower))
+	}
+	if len(m.QuotaLimitedTenants) > 0 {
+		for _, s := range m.QuotaLimitedTenants {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2525,7 +2545,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShortTenants", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaLimitedTenants", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2543,7 +2563,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			b := bool(v != 0)
-			m.Kind = &Query_ShortTenants{ShortTenants: b}
+			m.Kind = &Query_QuotaLimitedTenants{QuotaLimitedTenants: b}
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludeJobs", wireType)
@@ -3535,9 +3555,49 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSchedulableCell = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PressurePermille", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.PressurePermille = int64(v)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCellPower", wireType)
+			}
+			m.MaxCellPower = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCellPower |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShortTenants", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaLimitedTenants", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3565,7 +3625,7 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ShortTenants = append(m.ShortTenants, string(dAtA[iNdEx:postIndex]))
+			m.QuotaLimitedTenants = append(m.QuotaLimitedTenants, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -33,10 +34,22 @@ func parseDocuments(content []byte) ([]*yaml.Node, error) {
 		} else if jsonError != nil && err != nil {
 			return nil, jsonError
 		} else if err != nil {
-			return nil, err
+			return nil, explainSyntaxError(content, err)
 		}
 		documents = append(documents, document.Content...)
 	}
+}
+
+// wrongSpacePattern matches whitespace that looks like a space where YAML requires one.
+var wrongSpacePattern = regexp.MustCompile(`(?m)^[ -]*(?:\t|\x{a0}|[\w-]+:\x{a0})`)
+
+// explainSyntaxError adds a cause that an editor does not show, and that the parser reports on another line or not at all.
+func explainSyntaxError(content []byte, err error) error {
+	match := wrongSpacePattern.FindIndex(content)
+	if match == nil {
+		return err
+	}
+	return fmt.Errorf("%w (line %d has a tab or a no-break space, where YAML requires a space)", err, 1+bytes.Count(content[:match[0]], []byte("\n")))
 }
 
 type jsonParser struct {

@@ -37,24 +37,32 @@ func setTaskInputs(task *Task, values []string) error {
 	return nil
 }
 
-// applyArrayElement reads the API's form of one task of an array.
-func (r *fileReader) applyArrayElement(task *Task, mapping *yaml.Node) error {
+// applyArrayElement reads the API's form of one task of an array. The API omits an index of 0, but outside its "spec" that reads like a whole array.
+func (r *fileReader) applyArrayElement(task *Task, mapping *yaml.Node, isInSpec bool) error {
 	task.Spec.Array = &umbrav1.ArrayElement{}
-	return r.visitEntries(mapping, 0, normalizeKey, func(key, value *yaml.Node) error {
+	hasIndex := isInSpec
+	err := r.visitEntries(mapping, 0, normalizeKey, func(key, value *yaml.Node) error {
 		target := map[string]*uint32{"index": &task.Spec.Array.Index, "size": &task.Spec.Array.Size}[normalizeKey(key.Value)]
 		count, err := parseCount(value.Value)
 		if target == nil || err != nil {
 			return newNodeError(key, "expected index or size with a whole number")
 		}
-		*target = uint32(count)
+		*target, hasIndex = uint32(count), hasIndex || target == &task.Spec.Array.Index
 		return nil
 	})
+	if err == nil && !hasIndex {
+		return newNodeError(mapping, `array has no index: write "array: %d" for all its tasks, or add "index: 0" for the first alone`, task.Spec.Array.Size)
+	}
+	return err
 }
 
 // ExpandArrays replaces each array among tasks, which are finished, by its tasks, and each reference to one by references to all of them.
 func ExpandArrays(tasks []*Task) ([]*Task, error) {
 	sizes := map[string]uint32{}
 	for _, task := range tasks {
+		if size, isRepeated := sizes[task.RequestID]; isRepeated && size != task.arraySize {
+			return nil, fmt.Errorf("%s: the ID %q is also that of an earlier task or array", task.Origin, task.RequestID)
+		}
 		sizes[task.RequestID] = task.arraySize
 	}
 	var expanded []*Task

@@ -57,3 +57,17 @@ func TestOversizedArraysAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAmbiguousArraysAreRefused(t *testing.T) {
+	for file, expected := range map[string]string{
+		"- {array: {size: 3}}":           `write "array: 3"`,
+		"- {id: a, array: 2}\n- {id: a}": `line 4: the ID "a" is also`,
+	} {
+		if _, err := expandFile(file); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error = %v, expected %q", file, err, expected)
+		}
+	}
+	if tasks := require.Value(expandFile("- {spec: {array: {size: 3}}}")); len(tasks) != 1 || tasks[0].Spec.Array.Size != 3 {
+		t.Errorf("tasks = %v, expected the first of 3, as the API writes it", tasks)
+	}
+}

@@ -216,13 +216,13 @@ func (r *fileReader) applyMapping(task *Task, mapping *yaml.Node, depth int, lin
 		if name == "synthetic" && (value.Kind == yaml.MappingNode || isNull(value)) {
 			task.isSynthetic = true
 		} else if name != "spec" && name != "exec" {
-			return r.applyField(task, name, key, value)
+			return r.applyField(task, name, key, value, depth > 0)
 		}
 		return r.applyMapping(task, value, depth+1, lineByField)
 	})
 }
 
-func (r *fileReader) applyField(task *Task, name string, key, value *yaml.Node) error {
+func (r *fileReader) applyField(task *Task, name string, key, value *yaml.Node, isInSpec bool) error {
 	field, isField := r.fieldByKey[normalizeKey(name)]
 	switch {
 	case !isField && name != "command":
@@ -232,7 +232,7 @@ func (r *fileReader) applyField(task *Task, name string, key, value *yaml.Node) 
 	case name == "input":
 		return r.applyInputs(task, value)
 	case name == "array" && value.Kind == yaml.MappingNode:
-		return r.applyArrayElement(task, value)
+		return r.applyArrayElement(task, value, isInSpec)
 	}
 	readValues := r.readScalars
 	if field.Kind == Map && value.Kind == yaml.MappingNode {

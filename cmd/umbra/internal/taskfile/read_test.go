@@ -118,6 +118,8 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		"power: 1\nspec: {power: 2}":       `line 2: "power" is already set on line 1`,
 		"power: 1\ntasks: []":              `line 1: "power" is beside "tasks"`,
 		"{\"id\": \"a\"}\n{\"power\": 5W}": "line 2: invalid character",
+		"env:\n\tA: b":                     "line 2 has a tab",
+		"id: a\npower:\u00a01\nstate: 2":   "line 2 has a tab or a no-break space",
 		"just text":                        "line 1: expected a mapping",
 		"id: \xe9":                         "not valid UTF-8",
 		"&a {<<: *a}":                      "nested more than 16 deep",

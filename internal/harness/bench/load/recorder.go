@@ -40,6 +40,7 @@ type Recorder struct {
 	reservedCount  int64
 	timelyCount    int64
 	retryCount     int64
+	failedCount    int64
 	firstError     error
 	lastAnswerTime time.Time
 	longestGap     time.Duration
@@ -111,6 +112,9 @@ func (r *Recorder) RecordAnswers(answers ...Answer) {
 			if r.firstError == nil {
 				r.firstError = answer.Err
 			}
+			if r.findWindow(answer.Request) != nil {
+				r.failedCount++
+			}
 			continue
 		}
 		if isMeasuring {
@@ -119,7 +123,8 @@ func (r *Recorder) RecordAnswers(answers ...Answer) {
 		}
 		if window := r.findWindow(answer.Request); window != nil {
 			_ = window.microseconds.RecordValue(min(now.Sub(answer.Request.Scheduled), unansweredLatency).Microseconds()) // It is in range.
-			if r.outcomes[answer.Outcome]++; answer.IsReserved {
+			r.outcomes[answer.Outcome]++
+			if answer.IsReserved {
 				r.reservedCount++
 			}
 		}
@@ -141,6 +146,10 @@ type Result struct {
 	P99             float64          `json:"p99_ms"`
 	P999            float64          `json:"p999_ms"`
 	Max             float64          `json:"max_ms"`
+	// FailedCount is the part of UnansweredCount that ended with an error. DecidedP50 and DecidedP99 omit all of the latter.
+	FailedCount int64   `json:"failed"`
+	DecidedP50  float64 `json:"decided_p50_ms"`
+	DecidedP99  float64 `json:"decided_p99_ms"`
 	// WindowP99 has one value for each 10 s.
 	WindowP99  []float64 `json:"window_p99_ms"`
 	LongestGap float64   `json:"longest_gap_ms"`
@@ -154,14 +163,15 @@ func (r *Recorder) summarize(offeredRate float64) *Result {
 	}
 	result := &Result{
 		OfferedRate: offeredRate, DecisionRate: float64(r.timelyCount) / r.duration.Seconds(),
-		RetryCount: r.retryCount, Outcomes: maps.Clone(r.outcomes),
+		RetryCount: r.retryCount, FailedCount: r.failedCount, Outcomes: maps.Clone(r.outcomes),
 		LongestGap: float64(max(r.longestGap, r.start.Add(r.duration).Sub(r.lastAnswerTime)).Microseconds()) / 1000,
 	}
 	if r.firstError != nil {
 		result.FirstError = r.firstError.Error()
 	}
-	total := newHistogram()
+	total, decided := newHistogram(), newHistogram()
 	for _, window := range r.windows {
+		decided.Merge(window.microseconds)
 		unanswered := window.requestCount - window.microseconds.TotalCount()
 		if unanswered > 0 {
 			_ = window.microseconds.RecordValues(unansweredLatency.Microseconds(), unanswered) // It is in range.
@@ -174,6 +184,7 @@ func (r *Recorder) summarize(offeredRate float64) *Result {
 	result.ReservedShare = float64(r.reservedCount) / float64(max(1, result.RequestCount-result.UnansweredCount))
 	result.P50, result.P99 = getMilliseconds(total, 50), getMilliseconds(total, 99)
 	result.P999, result.Max = getMilliseconds(total, 99.9), getMilliseconds(total, 100)
+	result.DecidedP50, result.DecidedP99 = getMilliseconds(decided, 50), getMilliseconds(decided, 99)
 	return result
 }
 
@@ -186,6 +197,12 @@ func (r *Result) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, " %s %d", outcome, r.Outcomes[outcome])
 	}
 	fmt.Fprintln(output)
+	if len(r.WindowP99) > 1 {
+		fmt.Fprintf(output, "  p99 of each 10 s: %.0f\n", r.WindowP99)
+	}
+	if r.UnansweredCount > 0 {
+		fmt.Fprintf(output, "  %d of the unanswered failed; the decided had p50 %.2f, p99 %.2f ms\n", r.FailedCount, r.DecidedP50, r.DecidedP99)
+	}
 	if r.FirstError != "" {
 		fmt.Fprintf(output, "  first error: %s\n", r.FirstError)
 	}

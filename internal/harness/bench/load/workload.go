@@ -8,9 +8,10 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 // Workload describes the requests.
@@ -90,32 +91,15 @@ type Request struct {
 	Scheduled time.Time
 }
 
-// zipfTable draws an index with a probability inversely proportional to its rank.
-type zipfTable []float64
-
-func newZipfTable(count int) zipfTable {
-	table, total := make(zipfTable, count), 0.0
-	for index := range table {
-		total += 1 / float64(index+1)
-		table[index] = total
-	}
-	return table
-}
-
-func (t zipfTable) drawIndex(random *rand.Rand) int {
-	index, _ := slices.BinarySearch(t, random.Float64()*t[len(t)-1])
-	return index
-}
-
 // generator draws requests. Its tables are shared, and its methods are safe for concurrent use.
 type generator struct {
 	Workload
 	tenants                    []string
-	tenantTable, platformTable zipfTable
+	tenantTable, platformTable scenario.Zipf
 }
 
 func newGenerator(workload Workload) *generator {
-	g := &generator{Workload: workload, tenantTable: newZipfTable(workload.TenantCount), platformTable: newZipfTable(len(workload.Platforms))}
+	g := &generator{Workload: workload, tenantTable: scenario.NewZipf(workload.TenantCount, 1), platformTable: scenario.NewZipf(len(workload.Platforms), 1)}
 	for index := range workload.TenantCount {
 		g.tenants = append(g.tenants, "tenant-"+strconv.Itoa(index))
 	}
@@ -164,7 +148,7 @@ func mixRequest(random *rand.Rand, request *Request) {
 func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request {
 	duration := time.Duration(drawLogNormal(random, float64(g.MeanDuration), durationSigma)).Truncate(time.Millisecond) + time.Millisecond
 	request := Request{
-		Tenant:     g.tenants[g.tenantTable.drawIndex(random)],
+		Tenant:     g.tenants[g.tenantTable.DrawIndex(random)],
 		RequestID:  drawRequestID(),
 		PowerWatts: min(math.Ceil(10*drawLogNormal(random, g.MeanPowerWatts, powerSigma))/10, maxPowerWatts),
 		Duration:   duration,
@@ -177,7 +161,7 @@ func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request 
 	}
 	request.Deadline = start.Add(minimumSlack + time.Duration((2+8*random.Float64())*float64(duration))).Truncate(time.Millisecond)
 	if len(g.Platforms) > 0 && random.Float64() < g.PinnedShare {
-		request.Platform = g.Platforms[g.platformTable.drawIndex(random)]
+		request.Platform = g.Platforms[g.platformTable.DrawIndex(random)]
 	}
 	request.CheckpointInterval = time.Second + 2*duration
 	if random.Float64() < g.CheckpointShare {

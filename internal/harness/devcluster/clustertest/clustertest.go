@@ -17,7 +17,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 )
 
@@ -96,7 +96,7 @@ func startCluster(t testing.TB, shape devcluster.Shape, serverFlags, agentFlags 
 				t.Logf("log of %s:\n%s", process.Name, tail)
 			}
 		}
-		if err := checkpoint.RemoveTree(directory); err != nil {
+		if err := filetree.Remove(directory); err != nil {
 			t.Error(err)
 		}
 	})

@@ -34,7 +34,7 @@ func listMutations() []mutation {
 		{name: "budget-recheck", edits: []edit{removeBudgetRecheck}},
 		{name: "budget-recheck-and-shedding", edits: []edit{
 			removeBudgetRecheck,
-			{"planner/cut.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
+			{"planner/limits.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
@@ -52,7 +52,7 @@ func listMutations() []mutation {
 			{"consensus/recovery.go", "if heartbeat.GetCommit() > limit {", "if heartbeat.GetCommit() > limit && false {"},
 		}},
 		{name: "clock-check", edits: []edit{
-			{"consensus/clock.go", "case !peer.clock.agreesWith(origin):", "case false:"},
+			{"consensus/clock.go", "case peer.clock.refutes(origin):", "case false:"},
 		}},
 		{name: "slot-fence", edits: []edit{
 			{"planner/admission.go", "command.SlotTableVersion < fence {", "command.SlotTableVersion < fence && false {"},
@@ -79,8 +79,32 @@ func listMutations() []mutation {
 			{"store/feed.go", "after < progress.FeedFloor {", "after < progress.FeedFloor && false {"},
 			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
 		}},
-		{name: "admission-share", processTest: "TestPoolHoldsBack", packages: []string{"./internal/server/admission"}, edits: []edit{
-			{"server/admission/pool.go", "own.waiters.Len() > 0 || own.held >= p.computeShare() {", "own.waiters.Len() > 0 {"},
+		{name: "admission-share", processTest: "TestPoolHoldsBack", packages: []string{"./internal/base/admission"}, edits: []edit{
+			{"base/admission/pool.go", "own.waiters.Len() > 0 || own.held >= p.computeShare() {", "own.waiters.Len() > 0 {"},
 		}},
 	}...)
+}
+
+// listSyncMutations returns a mutation for each fsync of the chunk store and of the agent's exit log.
+func listSyncMutations() []mutation {
+	removeSync := func(name, path, old, replacement string) mutation {
+		return mutation{name: "fsync-" + name, processTest: "TestPowerLoss", packages: []string{"./internal/checkpoint", "./internal/agent"}, edits: []edit{{path, old, replacement}}}
+	}
+	const skipped = "error(nil)"
+	return []mutation{
+		removeSync("pack", "checkpoint/pack.go", "p.store.syncAndEvict(p.file)", skipped),
+		removeSync("version", "checkpoint/writer.go", "o.store.syncAndEvict(file)", skipped),
+		removeSync("pack-names", "checkpoint/writer.go", "o.store.sync.SyncDirectory(o.directory)", skipped),
+		removeSync("version-name", "checkpoint/writer.go", "return s.sync.SyncDirectory(o.directory)", "return nil"),
+		removeSync("object-name", "checkpoint/writer.go", "s.sync.SyncDirectory(s.directory)", skipped),
+		removeSync("store-ancestors", "checkpoint/writer.go", "s.sync.SyncDirectory(path)", skipped),
+		removeSync("sweep", "checkpoint/release.go", "o.store.sync.SyncDirectory(o.directory); err != nil {", skipped+"; err != nil {"),
+		removeSync("object-deletion", "checkpoint/release.go", "o.store.sync.SyncDirectory(o.directory); err != nil &&", skipped+"; err != nil &&"),
+		removeSync("log", "checkpoint/logs.go", "s.sync(file)", skipped),
+		removeSync("log-name", "checkpoint/logs.go", "s.sync.SyncDirectory(destination)", skipped),
+		removeSync("log-directory-name", "checkpoint/logs.go", "s.sync.SyncDirectory(s.getObjectDirectory(id))", skipped),
+		removeSync("exit-append", "agent/exitlog.go", "l.sync(file)", skipped),
+		removeSync("exit-rewrite", "base/durable/durable.go", "sync(file.File)", skipped),
+		removeSync("exit-rewrite-name", "base/durable/durable.go", "sync.SyncDirectory(filepath.Dir(path))", skipped),
+	}
 }

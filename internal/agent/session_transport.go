@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/framed"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+)
+
+const (
+	// transportTimeout replaces gRPC's limits on a handshake and on unacknowledged data
+	// (TCP_USER_TIMEOUT), which would end the fleet's connections all at the same time.
+	transportTimeout = time.Minute
+	// idleTimeout closes a gRPC connection without calls, which costs the server more memory than a session does.
+	idleTimeout = 30 * time.Second
+)
+
+// messageStream carries the messages of OpenSession.
+type messageStream interface {
+	SendMsg(message any) error
+	RecvMsg(message any) error
+}
+
+// dialServer returns a connection that is established on first use.
+func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
+	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Dial,
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: transportTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: transportTimeout, Timeout: transportTimeout}),
+		grpc.WithIdleTimeout(idleTimeout))
+}
+
+// openSession returns a stream that lasts until ctx ends. It uses fallback if the server runs release 0.1.0, which knows only gRPC.
+func (a *agent) openSession(ctx context.Context, address string, fallback *grpc.ClientConn) (messageStream, error) {
+	tcpConnection, err := a.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	config := a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleServer))
+	config.NextProtos = []string{framed.Protocol, "h2"}
+	connection := tls.Client(tcpConnection, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		tcpConnection.Close()
+		return nil, err
+	}
+	if state := connection.ConnectionState(); state.NegotiatedProtocol == framed.Protocol {
+		return framed.NewClient(ctx, a.Credentials.WatchConnection(framed.Conn{Conn: connection}, state)), nil
+	}
+	tcpConnection.Close()
+	return agentpb.NewAgentServiceClient(fallback).OpenSession(ctx, grpc.MaxCallRecvMsgSize(framed.MaxMessageBytes))
+}

@@ -1,0 +1,40 @@
+package submission
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+func TestOverflowIsOfferedOnlyToAShardThatServesTheTaskBetter(t *testing.T) {
+	newProbe := func(pressure, maxCellWatts int64) *shardpb.QueryResult {
+		return &shardpb.QueryResult{PressurePermille: pressure, MaxCellPower: 1000 * maxCellWatts}
+	}
+	view := directory.NewView(directory.Directory{Directory: &directorypb.Directory{
+		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1},
+	}})
+	for name, test := range map[string]struct {
+		home, other *shardpb.QueryResult
+		isOffered   bool
+	}{
+		"a similar backlog":                 {newProbe(450, 1800), newProbe(420, 1800), false},
+		"a shorter backlog":                 {newProbe(450, 1800), newProbe(300, 1800), true},
+		"idle power":                        {newProbe(-500, 1800), newProbe(-200, 1800), true},
+		"idle cells that are too small":     {newProbe(450, 1800), newProbe(-1000, 600), false},
+		"a home whose cells are too small":  {newProbe(-1000, 600), newProbe(450, 1800), true},
+		"cells that are too small on both":  {newProbe(450, 600), newProbe(0, 600), false},
+		"a shard that has failed its probe": {newProbe(450, 1800), nil, false},
+	} {
+		router := &Router{DrawIndex: func(int) int { return 0 }}
+		router.RecordProbe(0, test.home)
+		router.RecordProbe(1, test.other)
+		submit := &ledgerpb.SubmitCommand{Spec: &ledgerpb.Spec{MinPower: 1_000_000}}
+		router.routeSubmission(view, submit, 0)
+		if isOffered := submit.GetOverflowTo() == 1; isOffered != test.isOffered || submit.ForwardTo != nil {
+			t.Errorf("%s: command = {%v}, expected an offer: %v", name, submit, test.isOffered)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// commitOmittingSpec commits task in a batch of FormatVersion, as a shard does.
+func (f *fixture) commitOmittingSpec(task *ledgerpb.Task) {
+	transaction := &ledgerpb.Transaction{Sequence: f.state.Sequence() + 1, Time: f.now, Tasks: []*ledgerpb.Task{task}}
+	change := f.state.Load(transaction)
+	reduced := change.OmitLargeSpecs()
+	change.EncodeAs(reduced, make([]byte, reduced.SizeVT()))
+	f.Append(Commit{
+		Position: raftlog.Position{Index: transaction.Sequence + 1, Term: 1},
+		Data:     require.Value(proto.Marshal(&storepb.Batch{FormatVersion: FormatVersion, Term: 1, Transactions: []*ledgerpb.Transaction{reduced}})),
+		Changes:  []*ledger.Change{change},
+	})
+}
+
+func TestFeedHasTheLargeSpecOfEachRevisionAsItWasAmended(t *testing.T) {
+	const retention = 100_000
+	config := Config{FS: vfs.NewMem()}
+	f := openFixture(t, config)
+	task := &ledgerpb.Task{Id: 1, Tenant: "a", RequestId: "task", Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: &ledgerpb.Spec{
+		Deadline: 1000, Priority: umbrav1.Priority_PRIORITY_BATCH, Exec: &umbrav1.ExecJob{Command: []string{strings.Repeat("x", ledger.MaxInlineSpecBytes)}},
+	}}
+	expectedDeadlines := []int64{1000, 1000, 2000, 2000, 1000, 1000, 3000, 3000}
+	for index, deadline := range expectedDeadlines {
+		task = ledger.CopyMessage(task)
+		task.Revision++
+		if deadline != task.Spec.Deadline {
+			spec := ledger.ReviseSpec(task)
+			spec.Deadline, spec.Original = deadline, &ledgerpb.Amendment{Deadline: 1000, Priority: spec.Priority}
+		}
+		if index == len(expectedDeadlines)-1 {
+			task.Status = succeeded
+		}
+		f.commitOmittingSpec(task)
+	}
+	// The recent commits in memory have their specs.
+	require.NoError(t, f.Flush())
+	f.close()
+	f = openFixture(t, config)
+
+	expectFeedDeadlines(f, expectedDeadlines)
+	for range 3 {
+		f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{TaskRetention: retention}})
+		f.waitUntilWritten()
+		f.now += 2 * retention
+	}
+	if count := f.countRows(tableSpecs); count != 0 {
+		t.Errorf("tableSpecs has %d rows after the retention", count)
+	}
+}
+
+func expectFeedDeadlines(f *fixture, expected []int64) {
+	f.t.Helper()
+	for sequence := uint64(0); sequence < uint64(len(expected)); {
+		for _, transaction := range require.Value(f.ReadFeed(f.t.Context(), sequence)) {
+			require.Value(f.RestoreSpecs(transaction, ""))
+			if task := transaction.Tasks[0]; task.Spec.Deadline != expected[sequence] {
+				f.t.Errorf("revision %d of %d has deadline=%d, expected %d", task.Revision, len(expected), task.Spec.Deadline, expected[sequence])
+			}
+			sequence++
+		}
+	}
+}
