@@ -1306,8 +1306,10 @@ type Task struct {
 	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	Verdict  *Verdict  `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
-	NeededBy      int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
-	RequeueCount  uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	// The instance's job has ended, and its result is being stored. It needs no more power, so it is neither moved, deferred nor rejected.
+	HasJobEnded   bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1587,13 @@ func (x *Task) GetRequeueCount() uint32 {
 		return x.RequeueCount
 	}
 	return 0
+}
+
+func (x *Task) GetHasJobEnded() bool {
+	if x != nil {
+		return x.HasJobEnded
+	}
+	return false
 }
 
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
@@ -2322,8 +2331,11 @@ type Checkpoint struct {
 	IsStateAbandoned bool `protobuf:"varint,9,opt,name=is_state_abandoned,json=isStateAbandoned,proto3" json:"is_state_abandoned,omitempty"`
 	// Only for a recovery point: a holder is on another platform than the task's cell.
 	HasRemoteHolder bool `protobuf:"varint,60,opt,name=has_remote_holder,json=hasRemoteHolder,proto3" json:"has_remote_holder,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many of the outputs were staged after the state tree was captured. A job that resumed
+	// from the tree would produce them again, so only the result of a finished task may have any.
+	OutputsAheadCount uint64 `protobuf:"varint,110,opt,name=outputs_ahead_count,json=outputsAheadCount,proto3" json:"outputs_ahead_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -2424,6 +2436,13 @@ func (x *Checkpoint) GetHasRemoteHolder() bool {
 		return x.HasRemoteHolder
 	}
 	return false
+}
+
+func (x *Checkpoint) GetOutputsAheadCount() uint64 {
+	if x != nil {
+		return x.OutputsAheadCount
+	}
+	return 0
 }
 
 // Move is a handoff in progress from Task.cell.
@@ -4121,7 +4140,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xae\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd2\n" +
 	"\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -4167,7 +4186,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
-	"\rrequeue_count\x18Q \x01(\rR\frequeueCountB\f\n" +
+	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\"\n" +
+	"\rhas_job_ended\x18n \x01(\bR\vhasJobEndedB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -4238,7 +4258,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
 	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\x12)\n" +
-	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\x98\x03\n" +
+	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\xc8\x03\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -4252,7 +4272,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"stateEpoch\x12.\n" +
 	"\x13failed_resume_count\x18\b \x01(\rR\x11failedResumeCount\x12,\n" +
 	"\x12is_state_abandoned\x18\t \x01(\bR\x10isStateAbandoned\x12*\n" +
-	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\"\xbf\x02\n" +
+	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12.\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xbf\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +

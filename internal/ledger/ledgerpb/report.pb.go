@@ -167,6 +167,7 @@ type Report struct {
 	//	*Report_Disk
 	//	*Report_Storage
 	//	*Report_RestoreWait
+	//	*Report_JobEnd
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +316,15 @@ func (x *Report) GetRestoreWait() *RestoreWaitReport {
 	return nil
 }
 
+func (x *Report) GetJobEnd() *JobEndReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_JobEnd); ok {
+			return x.JobEnd
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -363,6 +373,10 @@ type Report_RestoreWait struct {
 	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
 }
 
+type Report_JobEnd struct {
+	JobEnd *JobEndReport `protobuf:"bytes,110,opt,name=job_end,json=jobEnd,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -385,6 +399,53 @@ func (*Report_Storage) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
 
+func (*Report_JobEnd) isReport_Kind() {}
+
+// JobEndReport sets Task.has_job_ended. The ExitReport follows once the result is replicated.
+type JobEndReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobEndReport) Reset() {
+	*x = JobEndReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobEndReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobEndReport) ProtoMessage() {}
+
+func (x *JobEndReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobEndReport.ProtoReflect.Descriptor instead.
+func (*JobEndReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JobEndReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
 // RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
 // its resume point. It is repeated while that holds. Without it, the instance may be running.
 type RestoreWaitReport struct {
@@ -396,7 +457,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -442,7 +503,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +515,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +528,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -487,7 +548,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +560,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +573,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StorageReport) GetUnpackedBytes() int64 {
@@ -532,7 +593,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +605,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +618,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -581,7 +642,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +654,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +667,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -642,7 +703,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +715,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +728,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetCell() string {
@@ -707,7 +768,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +780,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +793,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -810,7 +871,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +883,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +896,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -928,7 +989,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1001,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1014,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -992,7 +1053,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1065,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1078,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1068,7 +1129,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1141,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1154,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1122,7 +1183,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1195,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1208,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1179,7 +1240,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1252,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1265,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1247,7 +1308,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbb\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf2\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1262,8 +1323,11 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x127\n" +
 	"\astorage\x18d \x01(\v2\x1b.umbra.ledger.StorageReportH\x00R\astorage\x12D\n" +
-	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWaitB\x06\n" +
-	"\x04kind\"G\n" +
+	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x125\n" +
+	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEndB\x06\n" +
+	"\x04kind\"B\n" +
+	"\fJobEndReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"G\n" +
 	"\x11RestoreWaitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
@@ -1343,62 +1407,65 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*RestoreWaitReport)(nil),    // 3: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 4: umbra.ledger.DiskReport
-	(*StorageReport)(nil),        // 5: umbra.ledger.StorageReport
-	(*SensorReport)(nil),         // 6: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 7: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 8: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 9: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 10: umbra.ledger.ExitReport
-	(*MoveFailureReport)(nil),    // 11: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 12: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 13: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 14: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 15: umbra.ledger.StoredVersion
-	(*Agent)(nil),                // 16: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 17: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 18: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 19: umbra.ledger.EngineFault
+	(*JobEndReport)(nil),         // 3: umbra.ledger.JobEndReport
+	(*RestoreWaitReport)(nil),    // 4: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 5: umbra.ledger.DiskReport
+	(*StorageReport)(nil),        // 6: umbra.ledger.StorageReport
+	(*SensorReport)(nil),         // 7: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 8: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 9: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 10: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 11: umbra.ledger.ExitReport
+	(*MoveFailureReport)(nil),    // 12: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 13: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 14: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 15: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 16: umbra.ledger.StoredVersion
+	(*Agent)(nil),                // 17: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 18: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 19: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 20: umbra.ledger.EngineFault
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	16, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	17, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	7,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	9,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	10, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	11, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	12, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	13, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	14, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	6,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	4,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	5,  // 11: umbra.ledger.Report.storage:type_name -> umbra.ledger.StorageReport
-	3,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	1,  // 13: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 14: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 15: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	17, // 16: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	8,  // 17: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	18, // 18: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 19: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	17, // 20: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	8,  // 21: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	19, // 22: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	18, // 23: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 24: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	15, // 25: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	17, // 26: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	11, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	12, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	13, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	14, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	15, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	7,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	5,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	6,  // 11: umbra.ledger.Report.storage:type_name -> umbra.ledger.StorageReport
+	4,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	3,  // 13: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	1,  // 14: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 15: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 16: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 17: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	18, // 18: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	9,  // 19: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	19, // 20: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 21: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	18, // 22: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	9,  // 23: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	20, // 24: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	19, // 25: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 26: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	16, // 27: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	18, // 28: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1419,6 +1486,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Disk)(nil),
 		(*Report_Storage)(nil),
 		(*Report_RestoreWait)(nil),
+		(*Report_JobEnd)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1426,7 +1494,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
