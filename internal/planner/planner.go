@@ -359,3 +359,6 @@ type (
 
 // SetUpgradeCheck sets the function that reports whether every server knows the records that followed release 0.1.0. By default they all do.
 func (p *Planner) SetUpgradeCheck(isUpgraded func() bool) { p.replicas.IsUpgraded = isUpgraded }
+
+// SetVersion3Check sets commit.Committer.HasVersion3.
+func (p *Planner) SetVersion3Check(hasVersion3 func() bool) { p.committer.HasVersion3 = hasVersion3 }

@@ -34,7 +34,7 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	if _, err := os.Stat(path); err != nil {
 		return fmt.Errorf("server %s has no replica of shard %d: %w", s.name, shardID, err)
 	}
-	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, Logger: s.logger, ForceRecovery: true}); err != nil {
+	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, HasVersion3: s.hasVersion3, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}
 	for wait.Sleep(ctx, flushDelay) {

@@ -9,36 +9,39 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// upgradeCluster raises the directory's version once every server knows the new one. The leader of shard 0 does that.
+// upgradeCluster raises the directory's version to the newest that every server knows. The leader of shard 0 does that.
 func (s *localReplicas) upgradeCluster(ctx context.Context) {
-	if s.isUpgraded() || !s.leadsFirstShard() {
+	oldVersion := s.loadView().FormatVersion
+	if oldVersion == directory.FormatVersion || !s.leadsFirstShard() {
 		return
 	}
 	// A server that joins meanwhile makes the commit conflict, which repeats the check.
 	err := s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
-		if s.isEveryServerReadyToUpgrade(ctx, edited.Revision) {
-			edited.Upgrade()
-		}
+		edited.Upgrade(s.findCommonVersion(ctx, edited.Revision))
 		return nil
 	})
-	if err == nil && s.isUpgraded() {
+	if newVersion := s.loadView().FormatVersion; err == nil && newVersion > oldVersion {
 		s.pushDirectory(ctx)
-		s.logger.Info("cluster upgraded", "format_version", directory.FormatVersion)
+		s.logger.Info("cluster upgraded", "format_version", newVersion)
 	}
 }
 
-// isEveryServerReadyToUpgrade also requires that no copy of the directory has reached
-// nextRevision. After a restore one may have, and it would replace the new sealing key.
-func (s *directoryCache) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision uint64) bool {
+// findCommonVersion returns the newest version that every server knows. It is 0 if a server does not answer, or if
+// its copy of the directory has reached nextRevision. After a restore one may have, and it would replace the new sealing key.
+func (s *directoryCache) findCommonVersion(ctx context.Context, nextRevision uint64) uint32 {
+	version := uint32(directory.FormatVersion)
 	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
-		if answer.response.GetMaxFormatVersion() < directory.FormatVersion || answer.response.Server.GetDirectoryRevision() >= nextRevision {
-			return false
+		if answer.response.GetServer().GetDirectoryRevision() >= nextRevision {
+			return 0
 		}
+		version = min(version, answer.response.GetMaxFormatVersion())
 	}
-	return true
+	return version
 }
 
 func (s *directoryCache) isUpgraded() bool { return s.loadView().IsUpgraded() }
+
+func (s *directoryCache) hasVersion3() bool { return s.loadView().HasVersion3() }
 
 // newUpgradeError refuses a feature that a leader of release 0.1.0 would ignore.
 func newUpgradeError(feature string) error {

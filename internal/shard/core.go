@@ -85,6 +85,8 @@ type Core struct {
 	encodingWorker, publishingWorker worker
 	// isUpgraded is Config.IsUpgraded. The encoding worker calls it.
 	isUpgraded func() bool
+	// hasVersion3 is Config.HasVersion3.
+	hasVersion3 func() bool
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -110,7 +112,7 @@ type Core struct {
 
 // NewCore loads the live records from records. Call SetLog before any other method.
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
-	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }}
+	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }, hasVersion3: func() bool { return true }}
 	for class := range c.queues {
 		c.queues[class].capacity = limitsByClass[class].capacity
 	}
@@ -268,4 +270,5 @@ func (c *Core) resetPlanner() {
 	c.state.SetFollower(!c.isLeader())
 	c.planner = planner.New(c.state)
 	c.planner.SetUpgradeCheck(func() bool { return c.isUpgraded() })
+	c.planner.SetVersion3Check(func() bool { return c.hasVersion3() })
 }

@@ -41,6 +41,8 @@ type Config struct {
 	FeedBytes int64
 	// IsUpgraded reports whether every replica knows BatchFormatVersion. Nil means that they do.
 	IsUpgraded func() bool
+	// HasVersion3 reports whether the cluster's directory has version 3. Nil means that it does.
+	HasVersion3 func() bool
 	// FS holds the store. The default is vfs.Default.
 	FS vfs.FS
 	// Logger defaults to slog.Default().
@@ -100,6 +102,9 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.core.isUpgraded = config.IsUpgraded
+	if config.HasVersion3 != nil {
+		r.core.hasVersion3 = config.HasVersion3
+	}
 	r.core.SetLog(r.group)
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
 	r.stats.Store(new(r.core.Stats()))

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the stored directory of an upgraded cluster.
-	FormatVersion = 2
+	// FormatVersion is the newest version of the stored directory.
+	FormatVersion = 3
 	// FileName is the file of a server's credentials directory that holds its copy.
 	FileName = "directory.json"
 	// MaxShards is the largest number of shards.
@@ -206,16 +206,21 @@ const releasedFormatVersion = 1
 // It stays true, because a server of that release refuses such a directory.
 func (d Directory) IsUpgraded() bool { return d.FormatVersion > releasedFormatVersion }
 
-// Upgrade raises a directory that is being edited to FormatVersion.
-func (d Directory) Upgrade() {
-	if !d.IsUpgraded() {
-		d.FormatVersion, d.SealingKeys = FormatVersion, [][]byte{seal.GenerateKey()}
+// HasVersion3 reports whether every server knows the records and formats of version 3.
+// It stays true, because a server that knows only version 2 refuses such a directory.
+func (d Directory) HasVersion3() bool { return d.FormatVersion >= 3 }
+
+// Upgrade raises a directory that is being edited to version, unless it has a later one.
+func (d Directory) Upgrade(version uint32) {
+	d.FormatVersion = max(d.FormatVersion, version)
+	if d.IsUpgraded() && len(d.SealingKeys) == 0 {
+		d.SealingKeys = [][]byte{seal.GenerateKey()}
 	}
 }
 
 func (d Directory) validateSealingKeys() error {
 	if d.IsUpgraded() != (len(d.SealingKeys) > 0) {
-		return fmt.Errorf("format_version is %d with %d sealing_keys, expected keys from version %d on", d.FormatVersion, len(d.SealingKeys), FormatVersion)
+		return fmt.Errorf("format_version is %d with %d sealing_keys, expected keys from version %d on", d.FormatVersion, len(d.SealingKeys), releasedFormatVersion+1)
 	}
 	for index, key := range d.SealingKeys {
 		if len(key) != seal.KeyBytes {

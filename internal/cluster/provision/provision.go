@@ -158,7 +158,7 @@ func buildDirectory(options Options) (directory.Directory, error) {
 		CertificateLifetimeSeconds: int64(lifetime / time.Second),
 	}}
 	rand.Read(initial.TokenKeySeed)
-	initial.Upgrade()
+	initial.Upgrade(directory.FormatVersion)
 	for _, server := range options.Servers {
 		if err := initial.AddServer(server.Name, server.Address); err != nil {
 			return directory.Directory{}, err

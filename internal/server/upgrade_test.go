@@ -1,0 +1,39 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+)
+
+func TestVersion3WaitsForEveryServerAndKeepsTheSealingKeys(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, provision.Options{})
+	c.killServer("s2")
+	expectedKeys := c.nodes["s0"].server.loadView().SealingKeys
+	for _, node := range c.nodes {
+		released := require.Value(directory.Load(node.config.CredentialsDirectory))
+		released.FormatVersion = 2
+		requireCode(t, codes.OK, released.Save(node.config.CredentialsDirectory))
+		if node.server != nil {
+			node.server.currentView.Store(directory.NewView(released))
+		}
+	}
+	leader := c.nodes[c.waitForLeader(0)].server
+	if leader.upgradeCluster(t.Context()); leader.hasVersion3() {
+		t.Fatal("the directory got version 3 while the release of s2 was unknown")
+	}
+
+	c.startServer("s2")
+	for name, node := range c.nodes {
+		require.WaitUntil(t, name+" has version 3", node.server.hasVersion3)
+		if !slices.EqualFunc(node.server.loadView().SealingKeys, expectedKeys, slices.Equal) {
+			t.Errorf("the upgrade changed the sealing keys of %s", name)
+		}
+	}
+}
