@@ -2331,6 +2331,8 @@ type Checkpoint struct {
 	IsStateAbandoned bool `protobuf:"varint,9,opt,name=is_state_abandoned,json=isStateAbandoned,proto3" json:"is_state_abandoned,omitempty"`
 	// Only for a recovery point: a holder is on another platform than the task's cell.
 	HasRemoteHolder bool `protobuf:"varint,60,opt,name=has_remote_holder,json=hasRemoteHolder,proto3" json:"has_remote_holder,omitempty"`
+	// Only for a recovery point: it ended a move, and is acknowledged once it has the required copies.
+	IsHandoff bool `protobuf:"varint,61,opt,name=is_handoff,json=isHandoff,proto3" json:"is_handoff,omitempty"`
 	// How many of the outputs were staged after the state tree was captured. A job that resumed
 	// from the tree would produce them again, so only the result of a finished task may have any.
 	OutputsAheadCount uint64 `protobuf:"varint,110,opt,name=outputs_ahead_count,json=outputsAheadCount,proto3" json:"outputs_ahead_count,omitempty"`
@@ -2434,6 +2436,13 @@ func (x *Checkpoint) GetIsStateAbandoned() bool {
 func (x *Checkpoint) GetHasRemoteHolder() bool {
 	if x != nil {
 		return x.HasRemoteHolder
+	}
+	return false
+}
+
+func (x *Checkpoint) GetIsHandoff() bool {
+	if x != nil {
+		return x.IsHandoff
 	}
 	return false
 }
@@ -2816,7 +2825,10 @@ type Replica struct {
 	// The recovery point that the cell is admitted to fetch, or nil.
 	FetchingPoint *Content `protobuf:"bytes,61,opt,name=fetching_point,json=fetchingPoint,proto3" json:"fetching_point,omitempty"`
 	// The job copies its periodic recovery points to this replica.
-	IsPartner     bool `protobuf:"varint,62,opt,name=is_partner,json=isPartner,proto3" json:"is_partner,omitempty"`
+	IsPartner bool `protobuf:"varint,62,opt,name=is_partner,json=isPartner,proto3" json:"is_partner,omitempty"`
+	// The cell had verified Object.content, and that copy is now damaged or on a disk that the cell no longer has.
+	// Its chunks may still be needed, so the replica stays until the others have the required copies.
+	HadCopy       bool `protobuf:"varint,63,opt,name=had_copy,json=hadCopy,proto3" json:"had_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2910,6 +2922,13 @@ func (x *Replica) GetFetchingPoint() *Content {
 func (x *Replica) GetIsPartner() bool {
 	if x != nil {
 		return x.IsPartner
+	}
+	return false
+}
+
+func (x *Replica) GetHadCopy() bool {
+	if x != nil {
+		return x.HadCopy
 	}
 	return false
 }
@@ -4258,7 +4277,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
 	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\x12)\n" +
-	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\xc8\x03\n" +
+	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\xe7\x03\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -4272,7 +4291,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"stateEpoch\x12.\n" +
 	"\x13failed_resume_count\x18\b \x01(\rR\x11failedResumeCount\x12,\n" +
 	"\x12is_state_abandoned\x18\t \x01(\bR\x10isStateAbandoned\x12*\n" +
-	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12.\n" +
+	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
+	"\n" +
+	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
 	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xbf\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
@@ -4309,7 +4330,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb3\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xce\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -4320,7 +4341,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05point\x18< \x01(\v2\x15.umbra.ledger.ContentR\x05point\x12<\n" +
 	"\x0efetching_point\x18= \x01(\v2\x15.umbra.ledger.ContentR\rfetchingPoint\x12\x1d\n" +
 	"\n" +
-	"is_partner\x18> \x01(\bR\tisPartner\"\x95\x06\n" +
+	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
+	"\bhad_copy\x18? \x01(\bR\ahadCopy\"\x95\x06\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
