@@ -1174,9 +1174,11 @@ func (x *ReplicaFailureReport) GetFailedCell() string {
 // InventoryReport lists up to 1,000 of the verified versions on the cell's disk.
 // The agent sends the next part after the previous one was answered.
 type InventoryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*StoredVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*StoredVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	IsLast   bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The limit that the cell senses, safety share included, without a start; nil if it has no reading.
+	SensedLimit   *LimitStep `protobuf:"bytes,3,opt,name=sensed_limit,json=sensedLimit,proto3" json:"sensed_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1227,13 @@ func (x *InventoryReport) GetIsLast() bool {
 	return false
 }
 
+func (x *InventoryReport) GetSensedLimit() *LimitStep {
+	if x != nil {
+		return x.SensedLimit
+	}
+	return nil
+}
+
 // StoredVersion is one version of an object, with the labels that were stored with it.
 type StoredVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1232,8 +1241,10 @@ type StoredVersion struct {
 	// content, work_done and output_count. content omits a tree that was released.
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Empty for an artifact.
-	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Tenant    string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// How the job ended, if the version is a result. Nil if an agent that did not record that has captured it.
+	Exit          *StoredExit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1305,181 @@ func (x *StoredVersion) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *StoredVersion) GetExit() *StoredExit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+// StoredExit has the fields of an ExitReport that are stored with its result.
+type StoredExit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExitCode      int32                  `protobuf:"varint,1,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Failure       string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	ExitedAt      int64                  `protobuf:"varint,3,opt,name=exited_at,json=exitedAt,proto3" json:"exited_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredExit) Reset() {
+	*x = StoredExit{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredExit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredExit) ProtoMessage() {}
+
+func (x *StoredExit) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
+func (*StoredExit) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StoredExit) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *StoredExit) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *StoredExit) GetExitedAt() int64 {
+	if x != nil {
+		return x.ExitedAt
+	}
+	return 0
+}
+
+// ListedVersions is the value of a setting: the versions of one task that the inventories have listed, in ascending order.
+type ListedVersions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*ListedVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedVersions) Reset() {
+	*x = ListedVersions{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedVersions) ProtoMessage() {}
+
+func (x *ListedVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
+func (*ListedVersions) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListedVersions) GetVersions() []*ListedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// ListedVersion is a version with the disks that hold it.
+type ListedVersion struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Exit       *StoredExit            `protobuf:"bytes,2,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Only cell and incarnation.
+	Holders       []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedVersion) Reset() {
+	*x = ListedVersion{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedVersion) ProtoMessage() {}
+
+func (x *ListedVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
+func (*ListedVersion) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListedVersion) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ListedVersion) GetExit() *StoredExit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *ListedVersion) GetHolders() []*Replica {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
@@ -1382,10 +1568,11 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCell\"c\n" +
+	"failedCell\"\x9f\x01\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x9d\x01\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +
+	"\fsensed_limit\x18\x03 \x01(\v2\x17.umbra.ledger.LimitStepR\vsensedLimit\"\xcb\x01\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -1393,7 +1580,21 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"checkpoint\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestIdB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"request_id\x18\x04 \x01(\tR\trequestId\x12,\n" +
+	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\"`\n" +
+	"\n" +
+	"StoredExit\x12\x1b\n" +
+	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
+	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"I\n" +
+	"\x0eListedVersions\x127\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\"\xa8\x01\n" +
+	"\rListedVersion\x128\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
+	"checkpoint\x12,\n" +
+	"\x04exit\x18\x02 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12/\n" +
+	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholdersB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_report_proto_rawDescOnce sync.Once
@@ -1407,7 +1608,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -1426,13 +1627,18 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*ReplicaFailureReport)(nil), // 14: umbra.ledger.ReplicaFailureReport
 	(*InventoryReport)(nil),      // 15: umbra.ledger.InventoryReport
 	(*StoredVersion)(nil),        // 16: umbra.ledger.StoredVersion
-	(*Agent)(nil),                // 17: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 18: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 19: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 20: umbra.ledger.EngineFault
+	(*StoredExit)(nil),           // 17: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 18: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 19: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 20: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 21: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 22: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 23: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 24: umbra.ledger.LimitStep
+	(*Replica)(nil),              // 25: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	17, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	20, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
@@ -1450,22 +1656,28 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 15: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 16: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 17: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	18, // 18: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	21, // 18: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
 	9,  // 19: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	19, // 20: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	22, // 20: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 21: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	18, // 22: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	21, // 22: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
 	9,  // 23: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	20, // 24: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	19, // 25: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	23, // 24: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	22, // 25: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 26: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
 	16, // 27: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	18, // 28: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 28: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	21, // 29: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	17, // 30: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	19, // 31: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	21, // 32: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	17, // 33: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	25, // 34: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1494,7 +1706,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
