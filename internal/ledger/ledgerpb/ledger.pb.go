@@ -1309,7 +1309,9 @@ type Task struct {
 	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	// The instance's job has ended, and its result is being stored. It needs no more power, so it is neither moved, deferred nor rejected.
-	HasJobEnded   bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
+	HasJobEnded bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
+	// The time from finished_at to the transaction that finished the task, from which its retention counts.
+	FinishDelay   int64 `protobuf:"varint,120,opt,name=finish_delay,json=finishDelay,proto3" json:"finish_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1596,13 @@ func (x *Task) GetHasJobEnded() bool {
 		return x.HasJobEnded
 	}
 	return false
+}
+
+func (x *Task) GetFinishDelay() int64 {
+	if x != nil {
+		return x.FinishDelay
+	}
+	return 0
 }
 
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
@@ -3817,6 +3826,77 @@ func (x *Policy) GetPlatformLossMtbf() int64 {
 	return 0
 }
 
+// Expiry is the value of a setting. With the policy and the ledger time, it decides what has expired; see ledger.Retention.
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cutoffs that earlier policies have reached.
+	TaskCutoff   int64 `protobuf:"varint,1,opt,name=task_cutoff,json=taskCutoff,proto3" json:"task_cutoff,omitempty"`
+	OutputCutoff int64 `protobuf:"varint,2,opt,name=output_cutoff,json=outputCutoff,proto3" json:"output_cutoff,omitempty"`
+	// Until paused_until, expiry takes paused_at for the present.
+	PausedAt      int64 `protobuf:"varint,3,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"`
+	PausedUntil   int64 `protobuf:"varint,4,opt,name=paused_until,json=pausedUntil,proto3" json:"paused_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Expiry) GetTaskCutoff() int64 {
+	if x != nil {
+		return x.TaskCutoff
+	}
+	return 0
+}
+
+func (x *Expiry) GetOutputCutoff() int64 {
+	if x != nil {
+		return x.OutputCutoff
+	}
+	return 0
+}
+
+func (x *Expiry) GetPausedAt() int64 {
+	if x != nil {
+		return x.PausedAt
+	}
+	return 0
+}
+
+func (x *Expiry) GetPausedUntil() int64 {
+	if x != nil {
+		return x.PausedUntil
+	}
+	return 0
+}
+
 // Quota is a shard's share of a tenant's limits. A zero field selects the default.
 type Quota struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3836,7 +3916,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3848,7 +3928,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3861,7 +3941,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Quota) GetTenant() string {
@@ -3934,7 +4014,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4026,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4039,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Setting) GetKey() string {
@@ -3997,7 +4077,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4089,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4102,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4159,7 +4239,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd2\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xf5\n" +
 	"\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -4206,7 +4286,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\"\n" +
-	"\rhas_job_ended\x18n \x01(\bR\vhasJobEndedB\f\n" +
+	"\rhas_job_ended\x18n \x01(\bR\vhasJobEnded\x12!\n" +
+	"\ffinish_delay\x18x \x01(\x03R\vfinishDelayB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -4437,7 +4518,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"epochFloor\x12&\n" +
 	"\x0fcell_reset_mtbf\x18< \x01(\x03R\rcellResetMtbf\x12$\n" +
 	"\x0ecell_loss_mtbf\x18= \x01(\x03R\fcellLossMtbf\x12,\n" +
-	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\"\x97\x02\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\"\x8e\x01\n" +
+	"\x06Expiry\x12\x1f\n" +
+	"\vtask_cutoff\x18\x01 \x01(\x03R\n" +
+	"taskCutoff\x12#\n" +
+	"\routput_cutoff\x18\x02 \x01(\x03R\foutputCutoff\x12\x1b\n" +
+	"\tpaused_at\x18\x03 \x01(\x03R\bpausedAt\x12!\n" +
+	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
@@ -4492,7 +4579,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -4530,39 +4617,40 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Telemetry)(nil),         // 33: umbra.ledger.Telemetry
 	(*LimitStep)(nil),         // 34: umbra.ledger.LimitStep
 	(*Policy)(nil),            // 35: umbra.ledger.Policy
-	(*Quota)(nil),             // 36: umbra.ledger.Quota
-	(*Setting)(nil),           // 37: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 38: umbra.ledger.AuditRecord
-	nil,                       // 39: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 40: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 41: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 42: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 43: umbra.v1.ArrayElement
-	(v1.Outcome)(0),           // 44: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 45: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 46: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 47: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 48: umbra.v1.Output
+	(*Expiry)(nil),            // 36: umbra.ledger.Expiry
+	(*Quota)(nil),             // 37: umbra.ledger.Quota
+	(*Setting)(nil),           // 38: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 39: umbra.ledger.AuditRecord
+	nil,                       // 40: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 41: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 42: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 43: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 44: umbra.v1.ArrayElement
+	(v1.Outcome)(0),           // 45: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 46: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 47: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 48: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 49: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	14, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
 	28, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	25, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	36, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	37, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	37, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	38, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
 	35, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	38, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	39, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	14, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	40, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	39, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	41, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	40, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	10, // 10: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	41, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	42, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	42, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	43, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	9,  // 13: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	6,  // 14: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	43, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	44, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 16: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	40, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	41, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	0,  // 18: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 19: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 20: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
@@ -4577,16 +4665,16 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	12, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	23, // 30: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
 	22, // 31: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	44, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	45, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	46, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	45, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	46, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	47, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
 	21, // 35: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	47, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	48, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
 	17, // 37: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
 	22, // 38: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	48, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	49, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
 	13, // 40: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	45, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	46, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
 	22, // 42: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
 	27, // 43: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
 	26, // 44: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
@@ -4602,8 +4690,8 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	31, // 54: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
 	32, // 55: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
 	18, // 56: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	36, // 57: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	36, // 58: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	37, // 57: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	37, // 58: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
 	59, // [59:59] is the sub-list for method output_type
 	59, // [59:59] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
@@ -4623,7 +4711,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1002,6 +1002,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinishDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishDelay))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasJobEnded {
 		i--
 		if m.HasJobEnded {
@@ -3953,6 +3960,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.HasJobEnded {
 		n += 3
+	}
+	if m.FinishDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8320,6 +8330,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasJobEnded = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishDelay", wireType)
+			}
+			m.FinishDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.SubmittedAt = task.SubmittedAt
 	next.StartedAt = task.StartedAt
 	next.FinishedAt = task.FinishedAt
+	next.FinishDelay = task.FinishDelay
 	next.ExitCode = task.ExitCode
 	next.Failure = task.Failure
 	next.Usage, next.Verdict = task.Usage, task.Verdict

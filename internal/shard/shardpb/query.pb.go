@@ -53,6 +53,7 @@ type Query struct {
 	//	*Query_Requests
 	//	*Query_SlotRequests
 	//	*Query_QuotaLimitedTenants
+	//	*Query_RefusedCalls
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -272,6 +273,15 @@ func (x *Query) GetQuotaLimitedTenants() bool {
 	return false
 }
 
+func (x *Query) GetRefusedCalls() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_RefusedCalls); ok {
+			return x.RefusedCalls
+		}
+	}
+	return false
+}
+
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
@@ -373,6 +383,11 @@ type Query_QuotaLimitedTenants struct {
 	QuotaLimitedTenants bool `protobuf:"varint,30,opt,name=quota_limited_tenants,json=quotaLimitedTenants,proto3,oneof"`
 }
 
+type Query_RefusedCalls struct {
+	// refused_calls; paged.
+	RefusedCalls bool `protobuf:"varint,120,opt,name=refused_calls,json=refusedCalls,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -408,6 +423,8 @@ func (*Query_Requests) isQuery_Kind() {}
 func (*Query_SlotRequests) isQuery_Kind() {}
 
 func (*Query_QuotaLimitedTenants) isQuery_Kind() {}
+
+func (*Query_RefusedCalls) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -581,8 +598,10 @@ type QueryResult struct {
 	MaxCellPower       int64 `protobuf:"varint,19,opt,name=max_cell_power,json=maxCellPower,proto3" json:"max_cell_power,omitempty"`
 	// Some of the tenants that their share of a quota has held back.
 	QuotaLimitedTenants []string `protobuf:"bytes,30,rep,name=quota_limited_tenants,json=quotaLimitedTenants,proto3" json:"quota_limited_tenants,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The recorded calls that found no task.
+	RefusedCalls  []*ledgerpb.TaskCall `protobuf:"bytes,120,rep,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -751,6 +770,13 @@ func (x *QueryResult) GetMaxCellPower() int64 {
 func (x *QueryResult) GetQuotaLimitedTenants() []string {
 	if x != nil {
 		return x.QuotaLimitedTenants
+	}
+	return nil
+}
+
+func (x *QueryResult) GetRefusedCalls() []*ledgerpb.TaskCall {
+	if x != nil {
+		return x.RefusedCalls
 	}
 	return nil
 }
@@ -1091,7 +1117,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\x8c\x06\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xb3\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1115,7 +1141,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
 	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
 	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x124\n" +
-	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12!\n" +
+	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
+	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12!\n" +
 	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
@@ -1124,7 +1151,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xde\x06\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9b\a\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1147,7 +1174,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12+\n" +
 	"\x11pressure_permille\x18\x12 \x01(\x12R\x10pressurePermille\x12$\n" +
 	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
-	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\"\xcf\x03\n" +
+	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\x12;\n" +
+	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1211,8 +1239,9 @@ var file_shard_shardpb_query_proto_goTypes = []any{
 	(*ledgerpb.Quota)(nil),       // 16: umbra.ledger.Quota
 	(*storepb.Usage)(nil),        // 17: umbra.store.Usage
 	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
-	(*ledgerpb.Cell)(nil),        // 19: umbra.ledger.Cell
-	(*ledgerpb.Transaction)(nil), // 20: umbra.ledger.Transaction
+	(*ledgerpb.TaskCall)(nil),    // 19: umbra.ledger.TaskCall
+	(*ledgerpb.Cell)(nil),        // 20: umbra.ledger.Cell
+	(*ledgerpb.Transaction)(nil), // 21: umbra.ledger.Transaction
 }
 var file_shard_shardpb_query_proto_depIdxs = []int32{
 	9,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
@@ -1233,15 +1262,16 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	18, // 15: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
 	16, // 16: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
 	16, // 17: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
-	19, // 18: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 19: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 20: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	20, // 21: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 18: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
+	20, // 19: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 20: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 21: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	21, // 22: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }
@@ -1268,6 +1298,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Requests)(nil),
 		(*Query_SlotRequests)(nil),
 		(*Query_QuotaLimitedTenants)(nil),
+		(*Query_RefusedCalls)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
