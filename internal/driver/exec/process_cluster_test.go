@@ -61,13 +61,15 @@ func testProcessModeByDefault(t jobTest) {
 
 func testProcessModeFallback(t jobTest) {
 	t.requireEngine()
+	// Only the first instance writes "lost", and it cannot be saved from before it reads its epoch.
 	spec := newScriptSpec(`echo kept > state; umbra job checkpoint
-		exec 3> scratch; rm scratch; echo lost > state
-		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi; sleep 600`)
+		exec 3> scratch; rm scratch
+		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi
+		echo lost > state; echo overwritten; sleep 600`)
 	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
 	t.submit("unsavable", spec)
 	require.WaitUntil(t, "the task names the file", func() bool { return strings.Contains(t.getTask("unsavable").CheckpointFailure, "scratch") })
-	cell := t.getTask("unsavable").Cell
+	cell := t.waitForLog("unsavable", "overwritten")
 
 	t.runCommand("cell", "drain", cell)
 
