@@ -3,6 +3,7 @@ package inputs
 import (
 	"archive/tar"
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	maxExpansion     = 20
 	minUnpackedBytes = 256 << 20
 	maxEntryCount    = 1_000_000
+	// maxPathBytes is the longest path that a system call accepts.
+	maxPathBytes = syscall.PathMax - 1
 )
 
 // ErrUnusable marks an input that no cell could stage, such as a malformed archive.
@@ -89,24 +92,31 @@ func extractTar(ctx context.Context, stream io.Reader, directory string, limit u
 type extractor struct {
 	root  *os.Root
 	limit unpackLimit
-	// usedBytes and entryCount are the totals of all streams.
+	// usedBytes, readBytes and entryCount are the totals of all streams.
 	usedBytes  int64
+	readBytes  int64
 	entryCount int
 }
 
 // readEntries passes each entry of a tar stream to apply, in order and with a clean name.
 func (x *extractor) readEntries(ctx context.Context, stream io.Reader, apply func(header *tar.Header, content io.Reader) error) error {
-	stream = bufio.NewReaderSize(stream, 1<<16)
+	stream = bufio.NewReaderSize(limitedStream{ctx, x, stream}, 1<<16)
 	archive := tar.NewReader(stream)
 	for entryNumber := 1; ctx.Err() == nil; entryNumber++ {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return verifyRemainder(io.LimitReader(stream, x.limit.maxBytes))
+			return verifyRemainder(stream)
 		} else if err != nil {
 			return fmt.Errorf("read entry %d of the tar archive: %w", entryNumber, err)
 		}
+		if header.Typeflag == tar.TypeXGlobalHeader {
+			continue
+		}
 		header.Name = cleanEntryName(header.Name)
-		if err := x.chargeEntry(header); err != nil {
+		if pathBytes := max(len(header.Name), len(header.Linkname)); pathBytes > maxPathBytes {
+			return fmt.Errorf("entry %d of the tar archive has a path of %d bytes, and the limit is %d", entryNumber, pathBytes, maxPathBytes)
+		}
+		if err := x.chargeEntry(header.Size); err != nil {
 			return err
 		}
 		if err := apply(header, archive); err != nil {
@@ -124,8 +134,25 @@ func verifyRemainder(stream io.Reader) error {
 	return nil
 }
 
-func (x *extractor) chargeEntry(header *tar.Header) error {
-	cost := max(blockBytes, header.Size, int64(len(header.Name)+len(header.Linkname)))
+// limitedStream bounds what no entry is charged for: extended headers, and the bytes after an archive's end.
+type limitedStream struct {
+	ctx context.Context
+	*extractor
+	source io.Reader
+}
+
+func (s limitedStream) Read(data []byte) (int, error) {
+	// A plain header and its padding are smaller than the least charge for an entry.
+	if s.readBytes > 2*s.limit.maxBytes {
+		return 0, fmt.Errorf("it unpacks to more than %d bytes", s.limit.maxBytes)
+	}
+	byteCount, err := s.source.Read(data)
+	s.readBytes += int64(byteCount)
+	return byteCount, cmp.Or(err, context.Cause(s.ctx))
+}
+
+func (x *extractor) chargeEntry(contentBytes int64) error {
+	cost := max(blockBytes, contentBytes)
 	if cost > x.limit.maxBytes-x.usedBytes || x.entryCount == maxEntryCount {
 		return fmt.Errorf("it unpacks to more than %d bytes or %d entries", x.limit.maxBytes, maxEntryCount)
 	}
@@ -140,10 +167,14 @@ func cleanEntryName(name string) string { return path.Clean(strings.TrimLeft(nam
 // extractEntry replaces whatever has the entry's name, unless both are directories. It never
 // writes to an existing file, whose other hard links keep their content.
 func (x *extractor) extractEntry(header *tar.Header, content io.Reader) error {
-	if header.Typeflag == tar.TypeLink || header.Typeflag == tar.TypeSymlink {
-		if err := createDirectories(x.root, path.Dir(header.Name)); err != nil {
+	existing, missing := splitMissing(x.root, path.Dir(header.Name))
+	for range missing {
+		if err := x.chargeEntry(0); err != nil {
 			return err
 		}
+	}
+	if err := createChain(x.root, existing, missing); err != nil {
+		return err
 	}
 	if err := x.createEntry(header, content); !errors.Is(err, fs.ErrExist) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,5 +85,22 @@ func TestFileThatIsNoImageIsNamedAsSuch(t *testing.T) {
 	require.NoError(t, os.WriteFile(archivePath, buildTar(tar.Header{Name: "file"}), 0o600))
 	if err := unpackImage(t.Context(), archivePath, t.TempDir(), testLimit); err == nil || !strings.Contains(err.Error(), "expected an OCI image") {
 		t.Errorf("error = %v, expected it to name the formats", err)
+	}
+}
+
+func TestArchiveBeyondALimitIsRefused(t *testing.T) {
+	largeHeader := tar.Header{Name: "file", PAXRecords: map[string]string{"comment": strings.Repeat("x", 500_000)}}
+	for name, test := range map[string]struct {
+		archive  []byte
+		expected string
+	}{
+		"long path":           {buildTar(tar.Header{Name: strings.Repeat("directory-with-a-long-name/", 160) + "file"}), "has a path of 4324 bytes"},
+		"implied directories": {buildTar(tar.Header{Name: strings.Repeat("d/", 300) + "file"}), "unpacks to more than"},
+		"extended headers":    {buildTar(slices.Repeat([]tar.Header{largeHeader}, 6)...), "unpacks to more than"},
+		"bytes after the end": {append(buildTar(), make([]byte, 3<<20)...), "unpacks to more than"},
+	} {
+		if err := extractTar(t.Context(), bytes.NewReader(test.archive), t.TempDir(), testLimit); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s: error = %v, expected %q", name, err, test.expected)
+		}
 	}
 }

@@ -5,7 +5,6 @@ package inputs
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -105,6 +104,9 @@ func (e *entry) runFill(fill func(*entry) error) error {
 	err := os.MkdirAll(e.directory, 0o700)
 	if err == nil {
 		err = fill(e)
+	}
+	if err == nil {
+		err = setFixedTimes(e.directory)
 	}
 	byteCount := measureTree(e.directory)
 	e.cache.mutex.Lock()
@@ -244,11 +246,9 @@ func (c *Cache) Clear() error {
 }
 
 func measureTree(directory string) (byteCount int64) {
-	_ = filepath.WalkDir(directory, func(_ string, file fs.DirEntry, err error) error { // The callback returns no error.
+	_ = filetree.Walk(directory, func(file *filetree.Entry, err error) error { // The callback returns no error.
 		if err == nil {
-			if info, err := file.Info(); err == nil {
-				byteCount += max(blockBytes, info.Size())
-			}
+			byteCount += max(blockBytes, file.Status.Size)
 		}
 		return nil
 	})

@@ -134,11 +134,14 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRea
 
 // copyFile checks the file against expectedDigest, unless that is empty. Inputs may be programs, so it is executable.
 func copyFile(tree Tree, name, expectedDigest string, root *os.Root, onRead func(byteCount int) error) (err error) {
+	if err := createDirectories(root, filepath.Dir(name)); err != nil {
+		return err
+	}
 	file, err := createFile(root, name, 0, 0o755)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+	defer func() { err = errors.Join(err, file.Close(), root.Chtimes(name, fixedTime, fixedTime)) }()
 	hash := sha256.New()
 	offset, err := io.Copy(hash, file)
 	if err != nil {
