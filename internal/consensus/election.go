@@ -69,7 +69,7 @@ func isGrantedVote(message *raftpb.Message) bool {
 
 func (n *Node) tickElection() {
 	switch {
-	case n.recovery.state == RecoveryProbing:
+	case n.recovery.state == RecoveryProbing || n.recovery.hasForked:
 	case n.leader != "":
 		deadline, timeout := n.election.probeDeadline, n.computeLeaderTimeout()
 		if n.uptime-n.election.leaderMessageAt >= timeout || deadline != 0 && n.uptime >= deadline {
@@ -303,7 +303,7 @@ func (n *Node) isElectionQuorum(votes []vote) bool {
 		return true
 	}
 	// A rollback may have taken this replica's membership back too.
-	return count.hasExtendedQuorum() && countVotes(n.newestMembership, votes).hasExtendedQuorum() && !n.hasBetterCandidate()
+	return count.hasExtendedQuorum() && countVotes(n.newestMembership, votes).hasExtendedQuorum()
 }
 
 func countVotes(membership *consensuspb.Membership, votes []vote) voteCount {
@@ -314,16 +314,6 @@ func countVotes(membership *consensuspb.Membership, votes []vote) voteCount {
 		}
 	}
 	return count
-}
-
-// hasBetterCandidate reports whether a reachable voter has a more recent log. An
-// extended quorum waits for it, so that two rollbacks among five replicas lose
-// nothing as long as the other three answer.
-func (n *Node) hasBetterCandidate() bool {
-	return slices.ContainsFunc(n.membership.GetVoters(), func(name string) bool {
-		peer := n.peers.getPeer(name)
-		return !n.isUnresponsive(peer) && peer.pong.GetDiskHealthy() && n.last.IsBefore(peer.getLastPosition())
-	})
 }
 
 // observeRaftState follows Raft's changes of term, role and leader.

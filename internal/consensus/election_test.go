@@ -28,6 +28,7 @@ type manualGroup struct {
 	// stalledDiskName is the node whose writes do not complete.
 	stalledDiskName string
 	loadingNames    []string
+	assignedNames   []string
 	wallOffsets     map[string]time.Duration
 }
 
@@ -59,7 +60,8 @@ func (g *manualGroup) startNode(name string) {
 	g.startCount++
 	node, err := OpenNode(NodeConfig{
 		Name: name, FS: g.fs, Directory: name, Seed: g.startCount, Logger: slog.New(slog.DiscardHandler),
-		IsLoading: func() bool { return slices.Contains(g.loadingNames, name) },
+		IsLoading:    func() bool { return slices.Contains(g.loadingNames, name) },
+		ListReplicas: func(uint32) []string { return g.assignedNames },
 		Clock: func() Instant {
 			return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now + g.wallOffsets[name])}
 		},

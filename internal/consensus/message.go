@@ -66,9 +66,12 @@ func (n *Node) Step(message Message) {
 	switch body := header.GetBody().(type) {
 	case *consensuspb.Header_Ping:
 		n.learnMembership(body.Ping.GetMembership())
+		n.detectFork()
 		n.answerPing(peer, header, body.Ping)
 	case *consensuspb.Header_Pong:
 		n.learnMembership(body.Pong.GetMembership())
+		n.detectFork()
+		peer.hasAnswered = peer.hasAnswered || body.Pong.GetPingIncarnation() == n.recovery.incarnation
 		n.acceptPong(peer, header, body.Pong)
 	case *consensuspb.Header_StepDown:
 		if n.isFromCurrentGeneration(header) && body.StepDown.GetTerm() == n.state.Term {
@@ -91,7 +94,7 @@ func (n *Node) isFromCurrentGeneration(header *consensuspb.Header) bool {
 }
 
 func (n *Node) acceptsRaftMessage(message Message) bool {
-	return n.recovery.state != RecoveryProbing && n.isFromCurrentGeneration(message.Header) &&
+	return n.recovery.state != RecoveryProbing && !n.recovery.hasForked && n.isFromCurrentGeneration(message.Header) &&
 		message.Raft.GetFrom() == computeRaftID(message.From)
 }
 

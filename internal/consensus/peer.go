@@ -33,6 +33,8 @@ type peer struct {
 	lastLeaderMessageAt time.Duration
 	// isOutdated says that the peer has probably stopped or restarted since that answer.
 	isOutdated bool
+	// hasAnswered says that the peer, of whatever generation, has answered a ping of this incarnation.
+	hasAnswered bool
 	// roundTrip is an estimate that falls at once and rises slowly.
 	roundTrip time.Duration
 	clock     clockSample
@@ -95,6 +97,10 @@ func (n *Node) sendPings() {
 		Membership:      n.newestMembership,
 	}}
 	n.broadcast(header)
+	unanswered, _ := n.listUnansweredReplicas()
+	for _, name := range unanswered {
+		n.messages = append(n.messages, Message{From: n.name, To: name, Header: header})
+	}
 }
 
 func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consensuspb.Ping) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,6 +37,8 @@ type recovery struct {
 	catchUpTarget Position
 	targetTerm    uint64
 	isCaughtUp    bool
+	// hasForked is set by detectFork. The replica is out of Raft until it has discarded its log.
+	hasForked bool
 	// matchedIndex is known, in this incarnation, to match the leader of matchedTerm.
 	matchedIndex uint64
 	matchedTerm  uint64
@@ -64,12 +67,13 @@ func computeMajority(voterCount int) int { return voterCount/2 + 1 }
 // computeBlockingCount returns the size of the smallest set that intersects every majority.
 func computeBlockingCount(voterCount int) int { return voterCount - computeMajority(voterCount) + 1 }
 
-// hasExtendedQuorum reports whether the counted voters share two members with every
-// majority (3 of 3, 4 of 5), so that one may have been rolled back unnoticed. Those
+// hasExtendedQuorum reports whether the counted voters intersect every majority even
+// if a minority has been rolled back unnoticed (3 of 3, 3 of 4, 5 of 5). Those
 // known to have lost their log must not be needed for the intersection.
 func (t voteCount) hasExtendedQuorum() bool {
 	blockingCount := computeBlockingCount(t.voterCount)
-	return t.total >= min(blockingCount+1, t.voterCount) && t.intact >= blockingCount
+	rollbackCount := max(1, t.voterCount-computeMajority(t.voterCount))
+	return t.total >= min(blockingCount+rollbackCount, t.voterCount) && t.intact >= blockingCount
 }
 
 // checkConfirmation ends the probing phase if enough voters have reported their terms.
@@ -87,9 +91,7 @@ func (n *Node) checkConfirmation() {
 			highestTerm = max(highestTerm, peer.pong.GetTerm())
 		}
 	}
-	// The extended quorum tolerates only one rollback, so it is the last resort.
-	hasWaitedForAll := count.total == len(voters) || n.uptime-n.recovery.startedAt >= peerTimeout
-	if count.trusted < computeBlockingCount(len(voters)) && (!hasWaitedForAll || !count.hasExtendedQuorum()) {
+	if count.trusted < computeBlockingCount(len(voters)) && !count.hasExtendedQuorum() || n.isWaitingForAssignedReplicas() {
 		return
 	}
 	n.recovery.state, n.recovery.voteBarrier = RecoveryCatchingUp, highestTerm
@@ -99,6 +101,46 @@ func (n *Node) checkConfirmation() {
 	}
 	n.scheduleCampaign()
 	n.sendPings()
+}
+
+func (n *Node) isSoleVoter(membership *consensuspb.Membership) bool {
+	return len(membership.GetVoters()) == 1 && isVoter(membership, n.name)
+}
+
+// listUnansweredReplicas returns the assigned replicas that have not answered this probing sole voter, and the
+// number of all of them. Its disk may be from before they became voters, and an answer would have the newer membership.
+func (n *Node) listUnansweredReplicas() (names []string, replicaCount int) {
+	if n.recovery.state != RecoveryProbing || !n.isSoleVoter(n.newestMembership) || n.config.ListReplicas == nil || n.config.ForceRecovery {
+		return nil, 1
+	}
+	names = removeName(n.config.ListReplicas(uint32(n.config.Group)), n.name)
+	replicaCount = len(names) + 1
+	return slices.DeleteFunc(names, func(name string) bool { return n.peers.getPeer(name).hasAnswered }), replicaCount
+}
+
+func (n *Node) isWaitingForAssignedReplicas() bool {
+	unanswered, replicaCount := n.listUnansweredReplicas()
+	if n.uptime-n.recovery.startedAt < peerTimeout {
+		return len(unanswered) > 0
+	}
+	// After a forced recovery, a majority of them may be gone for good.
+	return n.generation == firstGeneration && replicaCount-len(unanswered) < computeMajority(replicaCount)
+}
+
+// detectFork ends any history that a former sole voter has begun on an old disk. Only this replica can have
+// committed the successor of its membership, so a log without that change was rolled back. The entries
+// that it has gained since may have the indexes and terms of different ones, which Raft would not notice.
+func (n *Node) detectFork() {
+	if n.recovery.hasForked || !n.isSoleVoter(n.membership) || n.newestMembership.GetIndex() <= n.membership.GetIndex() || n.snapshotPhase != snapshotIdle {
+		return
+	}
+	for index := max(n.delivered.Index, n.storage.base.Index) + 1; index <= n.storage.getLastIndex(); index++ {
+		if n.storage.getSlot(index).cached.GetType() == raftpb.EntryConfChange {
+			return
+		}
+	}
+	n.recovery.hasForked = true
+	n.stepDown("its disk is from a time when it was the only voter")
 }
 
 // compareWithLeader checks this log against a pong from the leader of the current term.
@@ -193,13 +235,13 @@ func (n *Node) commitNewestMembership() {
 }
 
 // adoptNewGeneration discards the log if a recovery was forced elsewhere and this
-// server has since been added to the group again.
+// server has since been added to the group again, or if the log has forked.
 func (n *Node) adoptNewGeneration() {
-	if n.generation == n.newestMembership.GetGeneration() || !n.isIdle() || !isMember(n.newestMembership, n.name) {
+	if n.generation == n.newestMembership.GetGeneration() && !n.recovery.hasForked || !n.isIdle() || !isMember(n.newestMembership, n.name) {
 		return
 	}
 	if n.last.Index > 0 {
-		n.logger.Warn("discarding the log: the group was recovered by force without this replica", "last_index", n.last.Index)
+		n.logger.Warn("discarding the log: the group has continued with another history", "last_index", n.last.Index)
 	}
 	n.state = &consensuspb.State{LogLost: true}
 	n.storage.reset(nil)

@@ -38,6 +38,9 @@ const (
 // snapshot, and so needs no other way to learn its state and membership.
 var bootstrapPosition = Position{Index: 1, Term: 1}
 
+// firstGeneration is that of a group whose recovery was never forced.
+const firstGeneration = 1
+
 // Bootstrap writes the log of a new group into directory. Call it exactly once for
 // each of voters, with the same voters, and never to replace a lost disk. All of
 // them take part in the first election.
@@ -51,7 +54,7 @@ func Bootstrap(fs vfs.FS, directory string, voters []string) error {
 	if err != nil {
 		return fmt.Errorf("bootstrap %s: %w", directory, err)
 	}
-	membership := &consensuspb.Membership{Generation: 1, Index: bootstrapPosition.Index, Voters: sorted}
+	membership := &consensuspb.Membership{Generation: firstGeneration, Index: bootstrapPosition.Index, Voters: sorted}
 	_, err = log.Append([]wal.Record{
 		{Type: recordReset, Payload: &consensuspb.Base{Index: bootstrapPosition.Index, Term: bootstrapPosition.Term, Membership: membership}},
 		{Type: recordState, Payload: &consensuspb.State{Term: bootstrapPosition.Term, Commit: bootstrapPosition.Index}},

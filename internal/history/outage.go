@@ -10,7 +10,7 @@ const confirmationTime = 2 * time.Second
 
 // computeOutages returns when the injected faults left a shard without a quorum.
 // It follows the restart rule: a restarted server counts only once a majority
-// that excludes it has confirmed it, or once one more than a majority is running.
+// that excludes it has confirmed it, or once every server is running (all but one of an even number).
 func computeOutages(servers []string, faultsByNode map[string][]Fault) []Interval {
 	var times []time.Duration
 	for _, server := range servers {
@@ -39,7 +39,7 @@ func computeOutages(servers []string, faultsByNode map[string][]Fault) []Interva
 				settled = append(settled, server)
 			}
 		}
-		isAvailable := confirmedCount >= majority || len(running) >= min(majority+1, len(servers))
+		isAvailable := confirmedCount >= majority || len(running) >= max(2*(len(servers)-majority)+1, majority)
 		if isAvailable {
 			for _, server := range settled {
 				isUnconfirmed[server] = false

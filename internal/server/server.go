@@ -198,7 +198,7 @@ func open(config Config) (*Server, error) {
 	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
 	s.metrics = newMetrics(config.Metrics)
 	s.host = consensus.NewHost(consensus.HostConfig{
-		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, IsLoading: s.isLoading.Load, Logger: s.logger,
+		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, IsLoading: s.isLoading.Load, ListReplicas: s.listReplicas, Logger: s.logger,
 	})
 	s.router = router.New(router.Config{
 		Name:              s.name,

@@ -45,7 +45,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int64, visit Visitor) (*Log,
 			return nil, err
 		}
 	}
-	return l, l.syncLastSegment()
+	return l, nil
 }
 
 // findSegments also deletes the spare files of an earlier process.
@@ -134,7 +134,7 @@ func (l *Log) replaySegment(sequence uint64, length int64, visit Visitor) error 
 	if err != nil {
 		return err
 	}
-	offset := segmentHeaderBytes
+	lastWriteOffset, offset := 0, segmentHeaderBytes
 	for {
 		locations, end, ok := header.decodeFrame(segment, offset)
 		if !ok {
@@ -145,25 +145,25 @@ func (l *Log) replaySegment(sequence uint64, length int64, visit Visitor) error 
 				return err
 			}
 		}
-		offset = end
+		lastWriteOffset, offset = offset, end
 	}
 	l.length = int64(offset)
 	isTornTail := length == unknownLength && !header.hasFrameFrom(segment, offset+1)
 	if l.length != length && !isTornTail {
 		return fmt.Errorf("segment %d has an invalid frame at offset %d: %w", sequence, offset, ErrCorrupt)
 	}
+	if length == unknownLength {
+		return l.repeatLastWrite(segment[lastWriteOffset:offset], int64(lastWriteOffset))
+	}
 	return nil
 }
 
-// syncLastSegment makes durable what a killed process left in the page cache,
-// since the caller will act on those records.
-func (l *Log) syncLastSegment() error {
-	if l.lastSegment < l.firstSegment {
-		return nil
-	}
+// repeatLastWrite makes durable what an earlier process left in the page cache, since the caller will
+// act on those records. A sync alone would not: Linux marks the pages of a failed sync as clean.
+func (l *Log) repeatLastWrite(data []byte, offset int64) error {
 	file, err := l.fs.OpenReadWrite(l.getPath(l.lastSegment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.SyncData(), file.Close(), durable.SyncDirectoryIn(l.fs, l.directory))
+	return errors.Join(writeAndSync(file, data, offset), file.Close(), durable.SyncDirectoryIn(l.fs, l.directory))
 }

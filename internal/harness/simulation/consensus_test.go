@@ -306,18 +306,18 @@ func TestLeaderFailureJustAfterRemovalElectsSuccessor(t *testing.T) {
 
 func TestClusterPowerLossRecoversWithExtendedQuorum(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
-		majority := c.voterCount/2 + 1
+		lastIndex := c.voterCount - 1
 		for _, server := range c.servers {
 			server.crash(true)
 		}
 		c.servers[0].storage = newStorage(c.World)
-		for _, server := range c.servers[:majority] {
+		for _, server := range c.servers[:lastIndex] {
 			server.start()
 		}
 		c.runFor(10 * time.Second)
-		c.require(c.findLeader(0) == nil, "a bare majority of restarted replicas elected a leader")
+		c.require(c.findLeader(0) == nil, "restarted replicas elected a leader without the last voter")
 
-		c.servers[majority].start()
+		c.servers[lastIndex].start()
 		index := c.groups[0].getLastIndex()
 		c.waitUntil(5*time.Second, "the empty replica has caught up", func() bool { return c.servers[0].replicas[0].appliedIndex > index })
 	})
