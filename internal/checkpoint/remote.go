@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"time"
@@ -80,21 +82,27 @@ func (r *RemoteTree) ReadFile(path string, offset int64, consume func(data []byt
 }
 
 func (r *RemoteTree) sendQuery(query *pb.Query, consume func([]byte) error) (*pb.Reply, error) {
+	query.IncludeFrameChecksums = true
 	if err := r.stream.writeMessage(frameQuery, query); err != nil {
 		return nil, err
 	}
 	return r.stream.readReply(consume)
 }
 
-// readReply passes data frames to consume until the reply arrives.
+// readReply passes data frames to consume until the reply arrives. It passes on no frame that differs from its checksum.
 func (s *stream) readReply(consume func([]byte) error) (*pb.Reply, error) {
+	var expectedChecksum []byte
 	for {
 		kind, payload, err := s.readFrame(s.ctx)
 		reply := &pb.Reply{}
 		switch {
 		case err != nil:
+		case kind == frameChecksum:
+			expectedChecksum = slices.Clone(payload)
+		case expectedChecksum != nil && (kind != frameData || !slices.Equal(expectedChecksum, computeFrameChecksum(payload))):
+			err = fmt.Errorf("the data of %s was damaged in transit: %w", s.peerName, ErrUnreachable)
 		case kind == frameData && consume != nil:
-			err = consume(payload)
+			expectedChecksum, err = nil, consume(payload)
 		case kind == frameReply && proto.Unmarshal(payload, reply) == nil:
 			return reply, decodeFailure(s.peerName, reply.Failure)
 		default:
@@ -162,12 +170,14 @@ func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
 			queries <- query
 		}
 	}()
-	output := bufio.NewWriterSize(pacedWriter{t, s}, readerFrameBytes)
+	output := bufio.NewWriterSize(nil, readerFrameBytes)
 	for query := range queries {
+		frames := pacedWriter{t, s, query.IncludeFrameChecksums}
+		output.Reset(frames)
 		reply := &pb.Reply{}
 		switch {
 		case len(query.Path) == 0:
-			err = writeFileList(pacedWriter{t, s}, tree)
+			err = writeFileList(frames, tree)
 		case query.IncludeSha256:
 			reply.Sha256, err = readAndHashFile(s, tree, query, output)
 		default:
@@ -205,12 +215,22 @@ func writeFileList(output pacedWriter, tree fileTree) error {
 // pacedWriter sends each write, of at most maxFrameBytes, as one data frame.
 type pacedWriter struct {
 	transfer
-	stream *stream
+	stream            *stream
+	includesChecksums bool
+}
+
+func computeFrameChecksum(payload []byte) []byte {
+	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(payload))
 }
 
 func (w pacedWriter) Write(data []byte) (int, error) {
 	if err := w.config.SendLimiter.waitWithRank(w.stream.ctx, w.rank, countWireBytes(len(data))); err != nil {
 		return 0, err
+	}
+	if w.includesChecksums {
+		if err := w.stream.writeFrame(frameChecksum, computeFrameChecksum(data)); err != nil {
+			return 0, err
+		}
 	}
 	if err := w.stream.writeFrame(frameData, data); err != nil {
 		return 0, err

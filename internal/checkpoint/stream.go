@@ -33,6 +33,7 @@ const (
 	frameCompress                       // receiver that has accepted a Hello with supports_compression: empty
 	frameS2Data                         // sender: frameData as an S2 block
 	frameZstdData                       // sender: frameData as a Zstandard frame
+	frameChecksum                       // holder: the CRC-32 of the next frameData, in the answer to a Query with include_frame_checksums
 )
 
 const (

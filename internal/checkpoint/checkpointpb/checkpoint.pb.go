@@ -818,8 +818,10 @@ type Query struct {
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Hash the whole file. Empty data frames show progress through the content before offset.
 	IncludeSha256 bool `protobuf:"varint,3,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Precede each data frame with its checksum. An older holder ignores it.
+	IncludeFrameChecksums bool `protobuf:"varint,4,opt,name=include_frame_checksums,json=includeFrameChecksums,proto3" json:"include_frame_checksums,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -869,6 +871,13 @@ func (x *Query) GetOffset() int64 {
 func (x *Query) GetIncludeSha256() bool {
 	if x != nil {
 		return x.IncludeSha256
+	}
+	return false
+}
+
+func (x *Query) GetIncludeFrameChecksums() bool {
+	if x != nil {
+		return x.IncludeFrameChecksums
 	}
 	return false
 }
@@ -1297,11 +1306,12 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
 	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
-	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"Z\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\x92\x01\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12%\n" +
-	"\x0einclude_sha256\x18\x03 \x01(\bR\rincludeSha256\"9\n" +
+	"\x0einclude_sha256\x18\x03 \x01(\bR\rincludeSha256\x126\n" +
+	"\x17include_frame_checksums\x18\x04 \x01(\bR\x15includeFrameChecksums\"9\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\"\xe0\x01\n" +
 	"\x05Reply\x123\n" +
