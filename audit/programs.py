@@ -64,7 +64,7 @@ class ProgramWorkload(Workload):
         }
 
     def run_workers(self, mode: str) -> None:
-        program = mode or "process"
+        program = mode or "explicit"
         # The engine's slow forks make a step take about 1 s, which is three times as long as without it.
         step_seconds = 1 if program == "process" else 0.5
         is_too_late = program == "process" and time.time() > self.long_job_deadline

@@ -83,6 +83,11 @@ func ComputeLastRerunTime(spec *ledgerpb.Spec) int64 {
 
 // CanRestoreImages reports whether a cell with the engine target, which may be nil, can restore what one with origin has saved.
 func CanRestoreImages(target, origin *ledgerpb.Engine) bool {
+	return HasCompatibleEngine(target, origin) && target.GetSystemDigest() == origin.SystemDigest
+}
+
+// HasCompatibleEngine is CanRestoreImages without the comparison of the system directories.
+func HasCompatibleEngine(target, origin *ledgerpb.Engine) bool {
 	if target.GetId() == origin.Id {
 		return true
 	}
@@ -90,6 +95,6 @@ func CanRestoreImages(target, origin *ledgerpb.Engine) bool {
 		_, isPresent := slices.BinarySearch(target.CpuFeatures, feature)
 		return !isPresent
 	}
-	return target.GetVersion() == origin.Version && target.GetSystemDigest() == origin.SystemDigest &&
+	return target.GetVersion() == origin.Version &&
 		len(origin.Executables) > 0 && slices.Contains(target.GetExecutables(), origin.Executables[0]) && !slices.ContainsFunc(origin.CpuFeatures, lacksFeature)
 }

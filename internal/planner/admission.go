@@ -24,7 +24,7 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 	task.Id = p.state.Sequence() + 1
 	task.Tenant = command.Tenant
 	task.RequestId = command.RequestId
-	task.Spec = p.fleet.chooseCheckpointMode(now, command.Spec)
+	task.Spec = command.Spec
 	task.Revision = 1
 	task.Status = ledgerpb.Status_STATUS_PENDING
 	task.SubmittedAt = now
@@ -68,7 +68,6 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
-	p.fleet.countDefaultMode(task)
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), result)
 }
 

@@ -1,7 +1,6 @@
 package planner_test
 
 import (
-	"slices"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -32,38 +31,20 @@ func (d *dataPlane) failAttempt(id uint64) {
 	d.report(&pb.Report{Cell: task.Cell, Kind: &pb.Report_Exit{Exit: exit}}, pb.Refusal_REFUSAL_NONE)
 }
 
-func TestJobThatKeepsFailingFromOneStateStartsAgain(t *testing.T) {
-	for name, test := range map[string]struct {
-		// stateTrees holds what each attempt checkpoints before it fails, and expected whether the next one starts again.
-		stateTrees  []string
-		expected    []bool
-		maxAttempts uint32
-		outputCount uint64
-		timeout     int64
-	}{
-		"after two resumes":       {[]string{"a", "a", "a", "a"}, []bool{false, false, true, false}, 9, 0, 10 * hour},
-		"before the last attempt": {[]string{"a", "a"}, []bool{false, true}, 3, 0, 10 * hour},
-		"not while it advances":   {[]string{"a", "b", "c", "d"}, []bool{false, false, false, false}, 5, 0, 10 * hour},
-		"not after an output":     {[]string{"a", "a", "a"}, []bool{false, false, false}, 4, 1, 10 * hour},
-		"not past its deadline":   {[]string{"a", "a"}, []bool{false, false}, 3, 0, hour + 90_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := newDataPlane(t, 2, 2)
-			id := d.submit("p0-c0", asProgram(test.maxAttempts), func(spec *pb.Spec) { spec.Deadline = d.now + test.timeout })
-			var actual []bool
-			for _, tree := range test.stateTrees {
-				d.advance(60_000)
-				d.checkpointProgram(id, tree, test.outputCount)
-				d.failAttempt(id)
-				task := d.state.Task(id)
-				if actual = append(actual, task.Checkpoint.IsStateAbandoned); task.Checkpoint.IsStateAbandoned != (task.WorkDone == 0) {
-					t.Errorf("work_done = %d with checkpoint = %v", task.WorkDone, task.Checkpoint)
-				}
-			}
-			if !slices.Equal(actual, test.expected) {
-				t.Errorf("is_state_abandoned after each attempt = %v, expected %v", actual, test.expected)
-			}
-		})
+func TestFailedAttemptsNeverAbandonTheCheckpoint(t *testing.T) {
+	const maxAttempts = 5
+	d := newDataPlane(t, 2, 2)
+	id := d.submit("p0-c0", asProgram(maxAttempts), func(spec *pb.Spec) { spec.Deadline = d.now + 10*hour })
+	for attempt := 1; attempt < maxAttempts; attempt++ {
+		d.advance(60_000)
+		d.checkpointProgram(id, "state", 0)
+		savedWork := d.state.Task(id).Checkpoint.WorkDone
+
+		d.failAttempt(id)
+
+		if task := d.state.Task(id); task.Checkpoint.IsStateAbandoned || task.WorkDone != savedWork || savedWork == 0 {
+			t.Fatalf("after attempt %d, work_done = %d and checkpoint = %v, expected work_done=%d", attempt, task.WorkDone, task.Checkpoint, savedWork)
+		}
 	}
 }
 

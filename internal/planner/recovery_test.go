@@ -218,16 +218,16 @@ func TestDrainedPartnerKeepsItsPointUntilAnotherHasFetchedIt(t *testing.T) {
 	}
 }
 
-func TestJobThatKeepsFailingFromPointFallsBackToCheckpointAndThenToStart(t *testing.T) {
+func TestFailedAttemptsNeverDiscardARecoveryPoint(t *testing.T) {
 	d := newPointPlane(t)
 	id := d.submit("p0-c0", withLargeState, asProgram(9), func(spec *pb.Spec) { spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC })
 	d.advance(minute)
 	d.checkpointProgram(id, "acknowledged", 0)
-	acknowledgedWork, pointWork := d.state.Task(id).Checkpoint.WorkDone, d.runAndRecordPoint(id)
+	pointWork := d.runAndRecordPoint(id)
 
-	for _, expectedWork := range []int64{pointWork, pointWork, acknowledgedWork, acknowledgedWork, 0} {
+	for range 5 {
 		d.failAttempt(id)
-		d.expectResumedFrom(id, expectedWork)
+		d.expectResumedFrom(id, pointWork)
 	}
 }
 

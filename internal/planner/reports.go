@@ -64,7 +64,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isCellAtFault := report.EngineFault.GetLeavesEngine() || (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
+	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
 	if !isCellAtFault {
 		block.exitCode = report.ExitCode
 		task.ExitCode, task.Failure = &block.exitCode, report.Failure
@@ -76,9 +76,6 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	}
 	defer p.liveness.RecordJobOutcome(now, old, report)
 	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
-		if !isCellAtFault {
-			lifecycle.RecordFailedResume(now, task)
-		}
 		lifecycle.RecordEngineFault(task, report.EngineFault)
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-ledger.GetResumePoint(task).GetWorkDone())
@@ -136,6 +133,11 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	}
 	if report.MoveAttempt == 0 && proto.Equal(report.Checkpoint.GetContent(), ledger.GetResumePoint(old).GetContent()) {
 		return &ledgerpb.Result{}
+	}
+	if report.MoveAttempt != 0 {
+		if result := p.migrations.AbortUnusableHandoff(now, old, report.Checkpoint); result != nil {
+			return result
+		}
 	}
 	if report.MoveAttempt != 0 && lifecycle.IsHandoffTooStale(now, old, report.Checkpoint.GetWorkDone()) {
 		return p.migrations.AbortStaleHandoff(now, old)

@@ -236,7 +236,6 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
 		return nil, newUpgradeError("explicit mode without " + ledger.CheckpointModeVariable + " in env")
 	}
-	spec.IsModeDefault = spec.IsModeDefault && s.isUpgraded()
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
 	return submit, submission.SealEnvironment(s.loadView(), submit)
 }

@@ -552,8 +552,7 @@ type TaskSpec struct {
 	//	*TaskSpec_Synthetic
 	//	*TaskSpec_Exec
 	Driver isTaskSpec_Driver `protobuf_oneof:"driver"`
-	// Requires exec. UMBRA_CHECKPOINTS in exec.env is equivalent. Default: process where the fleet
-	// supports it and the task leaves time for it, and otherwise explicit.
+	// Requires exec. UMBRA_CHECKPOINTS in exec.env is equivalent. Default: explicit.
 	CheckpointMode CheckpointMode `protobuf:"varint,21,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
 	// Requires exec. The job gets this signal, such as "SIGTERM", before a planned move or preemption. Default: none.
 	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
@@ -1817,7 +1816,7 @@ type Task struct {
 	TransferredBytes int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The mode in effect. It is unspecified only for a task that 0.1.0 accepted without UMBRA_CHECKPOINTS.
 	CheckpointMode CheckpointMode `protobuf:"varint,22,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
-	// Why a job in process mode last fell back to an earlier state, to its start or to explicit mode.
+	// Why a job in process mode last could not be saved, moved or restored.
 	CheckpointFailure string `protobuf:"bytes,70,opt,name=checkpoint_failure,json=checkpointFailure,proto3" json:"checkpoint_failure,omitempty"`
 	// The verified checkpoints after checkpoint that have too few copies to be acknowledged, oldest first.
 	// A new instance resumes from the last one. Their outputs are not committed, and they list none.

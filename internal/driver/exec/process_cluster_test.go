@@ -24,14 +24,14 @@ func (t jobTest) getTask(requestID string) *umbrav1.Task {
 	return require.Value(t.cluster.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})).Task
 }
 
-func testProcessModeByDefault(t jobTest) {
+func testProcessMode(t jobTest) {
 	t.requireEngine()
-	spec := newScriptSpec(`exec 3> out; seen=$UMBRA_EPOCH
+	spec := newScriptSpec(`exec 3> out; seen=$(umbra job epoch)
 		for count in 1 2 3; do
 			echo $count >&3; echo $count | umbra job commit-output --name part-$count -; echo "at $count"
 			while test $(umbra job epoch) = $seen; do sleep 0.2; done; seen=$(umbra job epoch)
 		done`)
-	spec.CheckpointMode, spec.OutputPaths = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, []string{"out"}
+	spec.CheckpointMode, spec.OutputPaths = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, []string{"out"}
 	t.submit("memory", spec)
 
 	drained := t.waitForLog("memory", "at 1")
@@ -62,9 +62,9 @@ func testProcessModeByDefault(t jobTest) {
 func testProcessModeFallback(t jobTest) {
 	t.requireEngine()
 	// Only the first instance writes "lost", and it cannot be saved from before it reads its epoch.
-	spec := newScriptSpec(`echo kept > state; umbra job checkpoint
+	spec := newScriptSpec(`first_epoch=$(umbra job epoch); echo kept > state; umbra job checkpoint
 		exec 3> scratch; rm scratch
-		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi
+		if test $(umbra job epoch) != $first_epoch; then exit 3; fi
 		echo lost > state; echo overwritten; sleep 600`)
 	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
 	t.submit("unsavable", spec)
@@ -72,29 +72,19 @@ func testProcessModeFallback(t jobTest) {
 	cell := t.waitForLog("unsavable", "overwritten")
 
 	t.runCommand("cell", "drain", cell)
+	require.WaitUntil(t, "the move is aborted", func() bool { return strings.Contains(t.getTask("unsavable").CheckpointFailure, "move was aborted") })
+	t.runCommand("cell", "restore", cell)
+	agent := t.cluster.FindProcess(cell)
+	agent.Kill()
+	require.NoError(t, agent.Start(t.Context()))
 
 	task, directory := t.waitForState("unsavable", umbrav1.TaskState_TASK_STATE_FAILED), t.TempDir()
-	t.runCommand("cell", "restore", cell)
-	if task.GetExitCode() != 3 {
-		t.Errorf("task = %v, expected the job to continue from its call", task)
+	if task.GetExitCode() != 3 || task.MoveCount != 0 {
+		t.Errorf("task = %v, expected no move, and the job to continue from its call", task)
 	}
 	t.runCommand("task", "outputs", "unsavable", "--tenant", task.Tenant, "--state", "--output", directory)
 	t.requireFile(filepath.Join(directory, "state"), []byte("kept\n"))
 	if entries := require.Value(os.ReadDir(directory)); len(entries) != 1 {
 		t.Errorf("the state has %v, expected only the job's file", entries)
-	}
-}
-
-func testLeavingProcessMode(t jobTest) {
-	t.requireEngine()
-	spec := newScriptSpec(`cat state 2>/dev/null && exit; echo saved > state; umbra job checkpoint
-		head -c 90M /dev/zero > /tmp/a; head -c 90M /dev/zero > /dev/shm/b; sleep 600`)
-	spec.CheckpointMode, spec.MemoryBytes = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, 100<<20
-
-	t.submit("leaves", spec)
-
-	task := t.waitForState("leaves", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
-	if task.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT || !strings.Contains(task.CheckpointFailure, "memory_bytes") || task.FailedAttempts != 0 {
-		t.Errorf("task = %v, expected explicit mode, the reason, and no failed attempt", task)
 	}
 }

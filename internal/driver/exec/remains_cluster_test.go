@@ -18,14 +18,12 @@ func (t jobTest) runCommand(arguments ...string) string {
 	return output
 }
 
-func testFallback(t jobTest) {
-	spec := newScriptSpec(`if test -e model; then echo unreadable; exit 1; fi
-		if test $UMBRA_EPOCH = 1; then sleep 0.1; touch model; umbra job checkpoint; exit 1; fi; echo finished`)
+func testRepeatedFailures(t jobTest) {
+	spec := newScriptSpec(`if test $UMBRA_EPOCH = 1; then sleep 0.1; touch model; umbra job checkpoint; fi; test $UMBRA_EPOCH -gt 3; test -e model`)
 	spec.MaxAttempts = 3
-	t.submit("fallback", spec)
-	task := t.waitForState("fallback", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
-	if logs := t.readLogs("fallback", false); task.FailedAttempts != 2 || !strings.Contains(logs, "unreadable\n") || !strings.Contains(logs, "starts again") {
-		t.Errorf("failed_attempts = %d, logs = %q, expected one failed resume and a notice", task.FailedAttempts, logs)
+	t.submit("failures", spec)
+	if task := t.waitForState("failures", umbrav1.TaskState_TASK_STATE_SUCCEEDED); task.FailedAttempts != 2 {
+		t.Errorf("failed_attempts = %d, expected 2", task.FailedAttempts)
 	}
 }
 

@@ -23,8 +23,7 @@ func testUndeclaredModeAfterMove(t jobTest) {
 	spec := newScriptSpec(`for line in 1 2 3; do echo $line >> out
 		if test $UMBRA_EPOCH$line = 12; then echo appended; sleep 600; fi; done`)
 	spec.OutputPaths = []string{"out"}
-	// With max_duration, the default is explicit also where cells have an engine.
-	spec.CheckpointMode, spec.MaxDuration = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, spec.Duration
+	spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
 	t.submit("append", spec)
 	t.moveFrom(t.waitForLog("append", "appended"), "append")
 	t.requireFile(filepath.Join(t.downloadOutputs("append"), "out"), []byte("1\n2\n3\n"))

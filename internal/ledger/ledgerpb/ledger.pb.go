@@ -434,7 +434,7 @@ type Spec struct {
 	MayOverrun bool `protobuf:"varint,40,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
 	// If set, it holds the values of exec.env, which has placeholders in their stead.
 	SealedEnv *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
-	// The request declared no checkpoint mode, and allows process mode. The planner chooses checkpoint_mode when it creates the task.
+	// The request declared no checkpoint mode, and the planner chose checkpoint_mode. Only an earlier release set this.
 	IsModeDefault bool `protobuf:"varint,70,opt,name=is_mode_default,json=isModeDefault,proto3" json:"is_mode_default,omitempty"`
 	// Nil for a task without a group.
 	Pipeline *Pipeline        `protobuf:"bytes,80,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
@@ -1299,7 +1299,7 @@ type Task struct {
 	StorageCells []string `protobuf:"bytes,35,rep,name=storage_cells,json=storageCells,proto3" json:"storage_cells,omitempty"`
 	// Nil until an instance has ended through a fault of its cell.
 	Restart *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
-	// The last fault that has ended an instance in process mode, or nil.
+	// The last fault that has ended an instance or a move in process mode, or nil.
 	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// Nil if the job has never had a recovery point, nor an interval for one.
 	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
@@ -1623,7 +1623,7 @@ type Recovery struct {
 	LastVersion *Content `protobuf:"bytes,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// While the task has no instance, the last point is kept until this time even if no holder is connected.
 	WaitUntil int64 `protobuf:"varint,6,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
-	// The attempts that resumed from a point and failed without recording another.
+	// The failed restores of the image of the last point.
 	FailedResumeCount uint32 `protobuf:"varint,7,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1714,7 +1714,7 @@ type EngineFault struct {
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The instance could not restore the image that it was to resume from.
 	IsRestoreFailure bool `protobuf:"varint,2,opt,name=is_restore_failure,json=isRestoreFailure,proto3" json:"is_restore_failure,omitempty"`
-	// The job runs in explicit mode from now on. It requires Spec.is_mode_default.
+	// The job runs in explicit mode, in the layout of process mode. Only an earlier release set this.
 	LeavesEngine  bool `protobuf:"varint,3,opt,name=leaves_engine,json=leavesEngine,proto3" json:"leaves_engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1776,9 +1776,9 @@ type Image struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Engine.id of the cell that saved it; 0 if the tree has no image.
 	EngineId uint64 `protobuf:"fixed64,1,opt,name=engine_id,json=engineId,proto3" json:"engine_id,omitempty"`
-	// The job may also start from the tree's files alone, since it saved them with a call.
+	// The job may also start from the tree's files alone, since it saved them with a call. Only an earlier release set this.
 	IsOptional bool `protobuf:"varint,2,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
-	// Why no image could be saved for this version.
+	// Why no image could be saved for this version, or why the target of its move cannot restore the image.
 	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2332,9 +2332,8 @@ type Checkpoint struct {
 	NewOutputs []*v1.Output `protobuf:"bytes,5,rep,name=new_outputs,json=newOutputs,proto3" json:"new_outputs,omitempty"`
 	// The cells with a verified copy at the time of the acknowledgement.
 	Holders []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
-	// The epoch of the instance that first captured this state tree; 0 means content.epoch.
-	StateEpoch uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3" json:"state_epoch,omitempty"`
-	// The attempts that resumed from this state tree and failed without replacing it.
+	// Only an earlier release set state_epoch, failed_resume_count and is_state_abandoned.
+	StateEpoch        uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3" json:"state_epoch,omitempty"`
 	FailedResumeCount uint32 `protobuf:"varint,8,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
 	// The job starts in an empty state directory, and work_done is 0. Its result tree is still restored.
 	IsStateAbandoned bool `protobuf:"varint,9,opt,name=is_state_abandoned,json=isStateAbandoned,proto3" json:"is_state_abandoned,omitempty"`

@@ -10,7 +10,7 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-func TestUnusableImageGivesWayToTheStateBeforeIt(t *testing.T) {
+func TestEngineFaultNeverAbandonsTheAcknowledgedCheckpoint(t *testing.T) {
 	newCheckpoint := func(workDone int64, isOptional bool) *pb.Checkpoint {
 		return &pb.Checkpoint{WorkDone: workDone, Content: &pb.Content{Image: &pb.Image{EngineId: 1, IsOptional: isOptional}}}
 	}
@@ -21,11 +21,10 @@ func TestUnusableImageGivesWayToTheStateBeforeIt(t *testing.T) {
 		// expected has the work that the job keeps after each fault, and whether it is still in process mode.
 		expected []string
 	}{
-		"restores fail":                  {false, restoreFailure, []string{"3 true", "2 true", "2 true", "1 true", "1 true", "0 true"}},
-		"restores fail after a call":     {true, restoreFailure, []string{"3 true", "2 true", "2 true", "1 true", "1 true", "1 false"}},
-		"the engine crashes":             {false, &pb.EngineFault{}, []string{"3 true", "3 true", "3 true"}},
-		"the job leaves":                 {false, departure, []string{"0 false"}},
-		"the job leaves and once called": {true, departure, []string{"1 false"}},
+		"restores fail":                    {false, restoreFailure, []string{"3 true", "2 true", "2 true", "1 true", "1 true", "1 true"}},
+		"restores fail after a call":       {true, restoreFailure, []string{"3 true", "2 true", "2 true", "1 true", "1 true", "1 true"}},
+		"the engine crashes":               {false, &pb.EngineFault{}, []string{"3 true", "3 true", "3 true"}},
+		"an old agent gives up the engine": {false, departure, []string{"3 true"}},
 	} {
 		task := &pb.Task{
 			Spec:       &pb.Spec{Exec: &umbrav1.ExecJob{}, CheckpointMode: umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS},

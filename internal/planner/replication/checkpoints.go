@@ -55,11 +55,9 @@ func describeVersion(now int64, task *ledgerpb.Task, reported *ledgerpb.Checkpoi
 			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
 			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(), previous.GetEpoch(), previous.GetSequence(), task.Checkpoint.GetOutputCount())
 	}
-	checkpoint := &ledgerpb.Checkpoint{
+	return &ledgerpb.Checkpoint{
 		Content: content, WorkDone: reported.WorkDone, CommittedAt: now, OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
-	}
-	lifecycle.InheritStateHistory(checkpoint, ledger.GetResumePoint(task))
-	return checkpoint, nil
+	}, nil
 }
 
 // hasReceipt reports whether the replica, which may be nil, has issued one of receipts under its current token and disk.

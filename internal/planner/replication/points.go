@@ -59,7 +59,7 @@ func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Tas
 	object.ReservedBytes = max(object.ReservedBytes, lifecycle.GetContentBytes(point.Content))
 	transaction.Objects = append(transaction.Objects, object)
 	recovery := lifecycle.EditRecovery(task)
-	if lifecycle.GetStateEpoch(point) == task.Epoch {
+	if !slices.Equal(point.Content.StateTree, ledger.GetResumePoint(task).GetContent().GetStateTree()) {
 		recovery.FailedResumeCount = 0
 	}
 	recovery.Points = append(slices.Clip(recovery.Points), point)

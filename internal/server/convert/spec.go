@@ -249,8 +249,6 @@ func (c *Checker) convertResumption(spec *umbrav1.TaskSpec, converted *ledgerpb.
 	}
 	declared := c.findDeclaredMode(spec.CheckpointMode, spec.GetExec().Env)
 	converted.CheckpointMode = cmp.Or(declared, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
-	// A stop signal shows that the job saves its own state, and a hard limit on its run time allows for no slowdown.
-	converted.IsModeDefault = declared == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED && spec.StopSignal == "" && spec.MaxDuration == nil
 	if spec.StopSignal != "" && ledger.HasProcessLayout(converted) {
 		c.Fail("spec.stop_signal", "has no use in process mode, in which a job moves without stopping")
 	}
@@ -288,7 +286,7 @@ func (c *Checker) convertStopSignal(text string) string {
 	return name
 }
 
-// getDeclaredMode omits a mode that the planner chose, so that submitting a task's spec again repeats its request.
+// getDeclaredMode omits a mode that the planner of an earlier release chose, so that submitting a task's spec again repeats its request.
 func getDeclaredMode(spec *ledgerpb.Spec) umbrav1.CheckpointMode {
 	if spec.IsModeDefault {
 		return umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED

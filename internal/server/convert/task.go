@@ -1,9 +1,9 @@
 package convert
 
 import (
-	"cmp"
 	"encoding/hex"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -62,7 +62,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(ledger.GetCheckpointPeriod(task)),
 		CheckpointMode:     ledger.GetPresentMode(task),
-		CheckpointFailure:  cmp.Or(task.Checkpoint.GetContent().GetImage().GetFailure(), task.EngineFault.GetReason()),
+		CheckpointFailure:  describeCheckpointFailure(task),
 		NeededBy:           ToTimestamp(task.NeededBy),
 		RequeueCount:       task.RequeueCount,
 		MoveCount:          task.MoveCount,
@@ -203,4 +203,13 @@ func (b *taskBlock) convertRecovery(task *ledgerpb.Task, now int64) {
 	converted.LossOnReset = convertLoss(0, ledger.GetResumePoint(task))
 	converted.LossWithCell = convertLoss(1, ledger.FindOffCellCheckpoint(task))
 	converted.LossWithPlatform = convertLoss(2, ledger.FindOffPlatformCheckpoint(task))
+}
+
+// describeCheckpointFailure prefers the failure of the last save, unless the task's fault quotes it and adds its effect.
+func describeCheckpointFailure(task *ledgerpb.Task) string {
+	saveFailure, reason := task.Checkpoint.GetContent().GetImage().GetFailure(), task.EngineFault.GetReason()
+	if strings.HasSuffix(reason, saveFailure) {
+		return reason
+	}
+	return saveFailure
 }

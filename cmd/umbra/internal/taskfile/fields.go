@@ -71,7 +71,7 @@ func Fields() []Field {
 			newSetter(units.ParseBytes, func(t *Task, byteCount int64) { t.Spec.MemoryBytes = byteCount })},
 		{"checkpoint-interval", nil, Scalar, "`duration` between checkpoints (default: chosen by the scheduler)",
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.CheckpointInterval = duration })},
-		{"checkpoints", []string{"checkpoint-mode"}, Scalar, "`mode` of resuming: process, with its memory; explicit, from the job's own calls or its start; or automatic, from its files at any instant (default: process where the fleet supports it, or explicit)",
+		{"checkpoints", []string{"checkpoint-mode"}, Scalar, "`mode` of resuming: process, with its memory; explicit, from the job's own calls or its start; or automatic, from its files at any instant (default: explicit)",
 			newSetter(parseCheckpointMode, func(t *Task, mode umbrav1.CheckpointMode) { t.Spec.CheckpointMode = mode })},
 		{"stop-signal", nil, Scalar, "`signal`, such as TERM, that the job gets before a planned move or preemption (default: none)",
 			func(t *Task, values []string) error { t.Spec.StopSignal = strings.TrimSpace(values[0]); return nil }},
