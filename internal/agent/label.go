@@ -17,6 +17,8 @@ type snapshotLabel struct {
 	WorkDone    int64           `json:"work_done"`
 	OutputCount uint64          `json:"output_count"`
 	Image       *ledgerpb.Image `json:"image,omitempty"`
+	// OutputsAheadCount is Checkpoint.OutputsAheadCount.
+	OutputsAheadCount uint64 `json:"outputs_ahead_count,omitempty"`
 }
 
 func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {
@@ -50,7 +52,9 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 			if label, hasLabel := readLabel(snapshot); hasLabel || !snapshot.State.Exists() {
 				versions = append(versions, &ledgerpb.StoredVersion{
 					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID,
-					Checkpoint: &ledgerpb.Checkpoint{Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount},
+					Checkpoint: &ledgerpb.Checkpoint{
+						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
+					},
 				})
 			}
 		}

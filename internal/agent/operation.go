@@ -54,7 +54,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 
 func classifyError(err error) core.Status {
 	switch {
-	case errors.Is(err, errDiskShortage):
+	case errors.Is(err, errDiskShortage), errors.Is(err, checkpoint.ErrSourceDamaged):
 		return core.StatusDiskAtFault
 	case errors.Is(err, driver.ErrJobFailed), errors.Is(err, checkpoint.ErrTooLarge):
 		return core.StatusJobFailed

@@ -3,13 +3,11 @@ package agent
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -22,13 +20,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-)
-
-// The driver enforces a program's limits. These bound what a capture stores
-// beyond them, since a chunk may include some holes.
-const (
-	maxInflation   = 3
-	maxResultBytes = 2 << 30
 )
 
 var errInstanceStopped = errors.New("the instance has stopped")
@@ -52,6 +43,10 @@ type workspace struct {
 	// resumePoint is the last version that was restored, or captured in a consistent state.
 	resumePoint checkpoint.Version
 	resumeWork  int64
+	// capturedOutputs is the outputs of the last version that was restored or captured, other than
+	// a pre-copy. stagedOutputs lists the later ones, which only a version of the present state may add.
+	capturedOutputs *checkpoint.AppendOnlyDirectory
+	stagedOutputs   []*umbrav1.Output
 	// initialShortageCount is the cell's shortageCount at the creation of the workspace.
 	initialShortageCount int64
 
@@ -96,10 +91,10 @@ func getLogDirectory(job driver.Job) string {
 	return filepath.Join(job.ResultDirectory, driver.LogDirectoryName)
 }
 
-// removeWorkspaces stops every instance of a closed cell whose operations have ended.
+// removeWorkspaces stops every instance of a closed cell whose operations have ended, and keeps the logs of programs.
 func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
-		err = errors.Join(err, w.remove(false))
+		err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
 	}
 	return errors.Join(err, c.inputCache.Clear())
 }
@@ -136,6 +131,9 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
 	restored, err := w.restoreDirectories(ctx, ledger.GetResumePoint(task))
 	if err == nil {
+		w.capturedOutputs, err = c.store.ReadAppendOnlyDirectory(checkpoint.ObjectID(w.taskID), getVersion(restored), driver.OutputDirectoryName)
+	}
+	if err == nil {
 		err = w.stageInputs(ctx, task)
 	}
 	if err != nil {
@@ -168,7 +166,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 	if content := saved.GetContent(); ledger.HasData(content) {
 		snapshot, err := w.cell.findSnapshot(checkpoint.ObjectID(w.taskID), content)
 		restorers, resumePoint := w.restorers[:], snapshot.Version
-		if saved.IsStateAbandoned {
+		if saved.IsStateAbandoned || !snapshot.State.Exists() {
 			restorers, resumePoint = restorers[1:], checkpoint.Version{}
 			err = errors.Join(err, filetree.Remove(w.job.StateDirectory))
 		}
@@ -188,118 +186,6 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 	}
 	outputDirectory := filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName)
 	return restored, errors.Join(err, os.MkdirAll(w.job.StateDirectory, 0o700), os.MkdirAll(outputDirectory, 0o700))
-}
-
-// captureVersion stores a version of the directories. It fills in result even if it fails.
-func (w *workspace) captureVersion(ctx context.Context, operation *core.Operation, result *core.Result) (err error) {
-	c, task := w.cell, operation.Task
-	isPrecopy := operation.Purpose == core.PurposePrecopy
-	if isPrecopy || operation.Purpose == core.PurposeHandoff {
-		c.reachPoint(ctx, fault.PointReserved, task)
-	}
-	if operation.HasFailed && task.Spec.Exec != nil {
-		if result.SuspectedCellFault, err = w.findSpaceShortage(); err != nil {
-			return err
-		}
-	}
-	if needsPrecapture(operation) {
-		release, err := c.store.Precapture(ctx, checkpoint.ObjectID(w.taskID), w.state, computeMaxCaptureBytes(task.Spec))
-		defer release()
-		if err != nil && ctx.Err() == nil { // The capture meets the same error, unless the job's writes caused it.
-			c.agent.Logger.Warn("precapture", "cell", c.name, "id", w.taskID, "error", err)
-		}
-	}
-	if imaging, isImaging := w.instance.(driver.Imaging); isImaging {
-		imaging.PrepareImage()
-	}
-	pausedAt := time.Now()
-	resume := sync.OnceFunc(func() {
-		w.instance.Resume()
-		if task.Spec.Exec != nil {
-			result.PausedTime = time.Since(pausedAt).Milliseconds()
-		}
-	})
-	defer resume()
-	if result.Outputs, err = w.instance.Pause(ctx, operation.WorkDone); err != nil {
-		return err
-	}
-	request, savedWork := w.planCapture(operation)
-	request.OnRead = resume
-	if ledger.HasProcessLayout(task.Spec) {
-		request.StableDirectory = driver.ImageDirectoryName
-	}
-	if isPrecopy {
-		resume()
-	} else if request.Metadata, err = json.Marshal(snapshotLabel{
-		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: savedWork, OutputCount: operation.OutputCount + uint64(len(result.Outputs)),
-		Image: w.describeImage(request),
-	}); err != nil {
-		return err
-	}
-	snapshot, err := c.captureAndSendParts(ctx, operation, request, result)
-	if errors.Is(err, os.ErrPermission) && task.Spec.Exec != nil {
-		return fmt.Errorf("%w: %w", driver.ErrJobFailed, err) // The job has made one of its files unreadable.
-	} else if err != nil {
-		return err
-	}
-	if !isPrecopy {
-		w.resumePoint, w.resumeWork = snapshot.Version, savedWork
-		result.UnsavedWork = operation.WorkDone - savedWork
-	}
-	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
-	result.Content = describeSnapshot(snapshot)
-	return nil
-}
-
-// needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.
-func needsPrecapture(operation *core.Operation) bool {
-	spec := operation.Task.Spec
-	return operation.Purpose >= core.PurposePeriodic && spec.Exec != nil && ledger.GetPresentMode(operation.Task) != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
-}
-
-func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
-	if spec.Exec == nil {
-		return 0
-	}
-	return maxInflation*ledger.GetCheckpointBytes(spec) + maxResultBytes
-}
-
-// planCapture chooses the trees to capture of a paused instance, and returns the work that their state covers.
-func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.CaptureRequest, savedWork int64) {
-	request = checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result}
-	request.MaxBytes = computeMaxCaptureBytes(operation.Task.Spec)
-	cooperating, isCooperating := w.instance.(driver.Cooperating)
-	if isCooperating && cooperating.MustRestart() {
-		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
-	}
-	switch {
-	case operation.Purpose == core.PurposeResult:
-		// The tenant can download the last checkpoint of a program that has failed.
-		if operation.HasFailed && isCooperating && w.resumePoint != (checkpoint.Version{}) {
-			request.RepeatStateOf = new(w.resumePoint)
-			return request, w.resumeWork
-		}
-	case isCooperating && !cooperating.IsStateConsistent():
-		request.RepeatStateOf = new(w.resumePoint)
-		return request, w.resumeWork
-	default:
-		request.State = w.state
-	}
-	return request, operation.WorkDone
-}
-
-// describeImage returns the image in the state tree that request captures or repeats. It is nil except in process mode.
-func (w *workspace) describeImage(request checkpoint.CaptureRequest) *ledgerpb.Image {
-	imaging, isImaging := w.instance.(driver.Imaging)
-	if !isImaging || !ledger.HasProcessLayout(w.job.Task.Spec) {
-		return nil
-	}
-	image, failure := imaging.DescribeImage()
-	if request.RepeatStateOf != nil {
-		snapshot, _ := w.cell.store.GetSnapshot(request.Object, *request.RepeatStateOf) // The capture fails without it, unless it is the empty tree.
-		image = describeSnapshot(snapshot).Image
-	}
-	return &ledgerpb.Image{EngineId: image.GetEngineId(), IsOptional: image.GetIsOptional(), Failure: core.SanitizeMessage(failure)}
 }
 
 func (w *workspace) remove(keepsLogs bool) (err error) {
@@ -357,6 +243,12 @@ func (w *workspace) GetLedgerTime() int64 {
 	w.cell.mutex.Lock()
 	defer w.cell.mutex.Unlock()
 	return w.cell.core.ToLedgerTime(w.cell.agent.getTime())
+}
+
+// NotifyEnd implements driver.Host.
+func (w *workspace) NotifyEnd() {
+	c := w.cell
+	c.applyInput(func(now int64) { c.core.NotifyEnd(now, w.taskID, w.job.Task.Epoch) })
 }
 
 // NotifyExit implements driver.Host.

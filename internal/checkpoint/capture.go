@@ -20,6 +20,9 @@ type CaptureRequest struct {
 	// RepeatStateOf, if set, replaces State: the version gets the state tree of
 	// that earlier version. The zero Version stands for an empty tree.
 	RepeatStateOf *Version
+	// AppendOnly, if set, restricts a directory of Result to its earlier files and AddedPaths, which are relative to it. A successful capture adds them to it.
+	AppendOnly *AppendOnlyDirectory
+	AddedPaths []string
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
 	Metadata               []byte
@@ -83,6 +86,9 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		if err != nil {
 			return Snapshot{}, err
 		}
+		if tree.kind == ResultTree && request.AppendOnly != nil {
+			request.AppendOnly.selectEntries(tree, request.AddedPaths)
+		}
 		trees, totalBytes = append(trees, tree), totalBytes+tree.dataBytes
 	}
 	w := o.newWriter(totalBytes)
@@ -122,7 +128,17 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 	if err != nil {
 		return Snapshot{}, err
 	}
-	return captured.Snapshot, w.commit(captured)
+	if request.AppendOnly == nil {
+		return captured.Snapshot, w.commit(captured)
+	}
+	files, err := request.AppendOnly.verifyFiles(ctx, w, manifests[ResultTree], len(request.AddedPaths))
+	if err == nil {
+		err = w.commit(captured)
+	}
+	if err == nil {
+		request.AppendOnly.files = files
+	}
+	return captured.Snapshot, err
 }
 
 // readStateManifest returns the state tree of version, and its size.

@@ -105,9 +105,11 @@ type Host interface {
 	GetTask() *ledgerpb.Task
 	// GetLedgerTime returns the time of the spec's deadline, in Unix milliseconds. The host's wall clock may be wrong.
 	GetLedgerTime() int64
-	// NotifyExit reports that the job has ended by itself. The driver calls it
-	// at most once, after the last process is gone and the final outputs are
-	// staged. It does not block.
+	// NotifyEnd reports that the job's command has ended, and that NotifyExit will follow. The
+	// driver calls it at the latest before a Pause that finds so returns. It may be repeated, and does not block.
+	NotifyEnd()
+	// NotifyExit reports how the job has ended. The driver calls it
+	// at most once, after the last process is gone. It does not block.
 	NotifyExit(exit Exit)
 }
 
@@ -131,8 +133,8 @@ type Instance interface {
 	// SetPowerShare sets the granted fraction of Spec.Power, from 0 to 1. It
 	// takes effect at once, and does not block.
 	SetPowerShare(share float64)
-	// Pause returns once nothing changes the state and result directories, which
-	// holds until Resume. workDone is the job's total work in microjoules. Pause
+	// Pause returns once nothing changes the state directory or a file of the result directory,
+	// which holds until Resume. workDone is the job's total work in microjoules. Pause
 	// returns the outputs staged since the previous Pause, in order. The agent
 	// also calls it after the job's exit, for the final outputs. Pausing a
 	// paused instance is allowed, and one Resume ends the pause.
@@ -146,7 +148,7 @@ type Instance interface {
 // Cooperating is an [Instance] whose job may choose the states from which it resumes.
 type Cooperating interface {
 	// IsStateConsistent reports whether the job can resume from the state that the
-	// last Pause left. If not, a capture repeats the state tree of the previous one.
+	// last Pause left. If not, a capture repeats the state tree and the outputs of the previous one.
 	IsStateConsistent() bool
 	// MustRestart reports whether, as of the last Pause, the previous state tree is
 	// unusable too. A capture then stores an empty one, with no work done.
@@ -154,6 +156,9 @@ type Cooperating interface {
 	// SendStopSignal sends Spec.StopSignal, and does not block. The job's next call, or its
 	// exit, requests a last checkpoint. If that is answered, the instance is interrupted.
 	SendStopSignal()
+	// StageDeclaredOutputs stages the files of Spec.OutputPaths after an exit with status 0, and returns
+	// them, new or not. It does so for as many as it can in spite of an error, and may be repeated.
+	StageDeclaredOutputs(ctx context.Context) ([]*umbrav1.Output, error)
 }
 
 // Imaging is a [Cooperating] instance that may run in process mode.

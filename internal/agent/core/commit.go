@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 
@@ -19,8 +20,8 @@ type commit struct {
 	// content is nil for an exit without a result.
 	content *ledgerpb.Content
 
-	workDone    int64
-	outputCount uint64
+	workDone                       int64
+	outputCount, outputsAheadCount uint64
 	// requestID is the last checkpoint request that the version answers.
 	requestID uint64
 
@@ -192,11 +193,12 @@ func (c *Cell) completeCapture(j *job, result Result) {
 	switch result.Status {
 	case StatusOK:
 		pending.content = result.Content
-		pending.outputCount = j.outputCount
+		pending.outputCount, pending.outputsAheadCount = j.outputCount, result.OutputsAheadCount
 		pending.isCaptured = true
 		pending.workDone -= result.UnsavedWork
 		if pending.purpose == PurposeResult {
 			j.exit.SuspectedCellFault = SanitizeMessage(result.SuspectedCellFault)
+			j.exit.Failure = cmp.Or(j.exit.Failure, SanitizeMessage(result.Failure))
 			c.sealExit(j)
 		} else if pending.purpose != PurposePrecopy {
 			c.recordEvent(j, &umbrav1.JobEvent{
@@ -315,9 +317,13 @@ func (j *job) stageOutputs(outputs []*umbrav1.Output) {
 	j.unannouncedOutputCount += len(outputs)
 }
 
-// listNewOutputs returns the staged outputs that a report lists.
-func (j *job) listNewOutputs() []*umbrav1.Output {
-	return slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):])
+// describeCommit returns the record that a report has for the job's captured commit.
+func (j *job) describeCommit() *ledgerpb.Checkpoint {
+	pending := j.commit
+	return &ledgerpb.Checkpoint{
+		Content: pending.content, WorkDone: pending.workDone, OutputCount: pending.outputCount, OutputsAheadCount: pending.outputsAheadCount,
+		NewOutputs: slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):]),
+	}
 }
 
 // announceOutputs returns the staged outputs that no job event has named.

@@ -134,7 +134,7 @@ const (
 	StatusLost
 	// StatusJobFailed means that the job cannot start, or exceeds its storage.
 	StatusJobFailed
-	// StatusDiskAtFault means that the job has failed on a disk that cannot store its result.
+	// StatusDiskAtFault means that the job has failed on a disk that cannot store its result, or that the disk has damaged its outputs.
 	StatusDiskAtFault
 )
 
@@ -145,8 +145,12 @@ type Result struct {
 	Message string
 	// Content describes the version that was captured, or that a start restored.
 	Content *ledgerpb.Content
-	// Outputs lists the outputs that a capture found newly staged, even if it then failed.
+	// Outputs lists the outputs that a captured version adds to those of the last. A pre-copy adds none.
 	Outputs []*umbrav1.Output
+	// Failure, after the capture of a result, says why a job that exited with status 0 has failed nevertheless.
+	Failure string
+	// OutputsAheadCount is the Checkpoint.OutputsAheadCount of that result.
+	OutputsAheadCount uint64
 	// UnsavedWork is the part of a capture's WorkDone that its state does not cover,
 	// because the job has chosen an earlier point to resume from.
 	UnsavedWork int64

@@ -26,13 +26,40 @@ func SanitizeMessage(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxMessageBytes)], "\uFFFD")
 }
 
-// NotifyExit records that a driver instance has ended by itself.
-func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
+// NotifyEnd records that a job's command has ended. From then on it is neither moved nor timed out, and NotifyExit follows.
+func (c *Cell) NotifyEnd(now int64, taskID, epoch uint64) {
 	c.now = max(c.now, now)
+	j := c.wakeJob(taskID)
+	if j == nil || j.epoch != epoch || j.hasEnded {
+		return
+	}
+	c.visitJob(j)
+	j.hasEnded = true
+	// The job has ended before its timeout could stop it.
+	if j.phase == phaseExited && !j.commit.isCaptured {
+		c.dropCommit(j)
+		j.phase, j.exit = phaseRunning, nil
+	}
+}
+
+// reportEnd tells the planner that the job needs no more power, unless the exit itself can be reported.
+func (c *Cell) reportEnd(j *job) {
+	isExitReported := j.phase == phaseExited && j.report.commit == j.commit
+	if !j.hasEnded || j.task.HasJobEnded || isExitReported || !c.isSynchronized || !c.isDue(j, j.endReportAt) {
+		return
+	}
+	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_JobEnd{JobEnd: &ledgerpb.JobEndReport{Instance: j.getInstance()}}})
+	j.endReportAt = c.now + progressInterval
+	j.wakeBy(j.endReportAt)
+}
+
+// NotifyExit records how a driver instance has ended.
+func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
 	j := c.wakeJob(taskID)
 	if j == nil || j.epoch != epoch {
 		return
 	}
+	c.NotifyEnd(now, taskID, epoch)
 	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted, EngineFault: ended.EngineFault}
 	switch j.phase {
 	case phaseStarting:
@@ -56,6 +83,7 @@ func (c *Cell) applyDriverExit(j *job, exit *ledgerpb.ExitReport) {
 func (c *Cell) endCompletedWork(j *job) {
 	spec, ledgerTime := j.task.Spec, c.getLedgerTime()
 	if spec.Exec == nil {
+		j.hasEnded, j.endReportAt = true, c.now+firstProgressDelay // The planner expects this end.
 		c.exitInstance(j, &ledgerpb.ExitReport{})
 		return
 	}
@@ -102,8 +130,8 @@ func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
 // sealExit fixes the content of the exit report, which from now on survives a restart.
 func (c *Cell) sealExit(j *job) {
 	j.commit.isCaptured = true
-	if content := j.commit.content; content != nil {
-		j.exit.Result = &ledgerpb.Checkpoint{Content: content, WorkDone: j.exit.WorkDone, OutputCount: j.outputCount, NewOutputs: j.listNewOutputs()}
+	if j.commit.content != nil {
+		j.exit.Result = j.describeCommit()
 	}
 	c.effects.SaveExit(j.exit)
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED
@@ -122,11 +150,11 @@ func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
 	}
 	result := exit.Result
 	j.instance = instance{
-		phase: phaseExited, epoch: exit.Instance.Epoch, exit: exit,
+		phase: phaseExited, epoch: exit.Instance.Epoch, exit: exit, hasEnded: true,
 		outputs: result.GetNewOutputs(), outputCount: result.GetOutputCount(),
 		commit: &commit{
 			purpose: PurposeResult, isCaptured: true, content: result.GetContent(),
-			workDone: exit.WorkDone, outputCount: result.GetOutputCount(),
+			workDone: result.GetWorkDone(), outputCount: result.GetOutputCount(), outputsAheadCount: result.GetOutputsAheadCount(),
 		},
 	}
 }

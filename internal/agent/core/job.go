@@ -90,6 +90,10 @@ type instance struct {
 	move   *move
 	// grace is nil until the job has got its stop signal.
 	grace *gracePeriod
+	// hasEnded is set once the job has ended by itself, which may precede phaseExited.
+	hasEnded bool
+	// endReportAt is the earliest time of the next report of that.
+	endReportAt int64
 	// exit is set in phaseExited.
 	exit *ledgerpb.ExitReport
 }
@@ -118,7 +122,7 @@ func (c *Cell) isCurrent(j *job) bool { return c.isOwner(j) && j.task.Epoch == j
 // getWorkRate returns the power that counts toward the job's run time. The time
 // that the job waits for a checkpoint is the cluster's, and does not.
 func (j *job) getWorkRate() int64 {
-	if j.isWaiting {
+	if j.isWaiting || j.hasEnded {
 		return 0
 	}
 	return j.granted.power
@@ -150,13 +154,14 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting {
 		c.startInstance(j)
 	}
-	if j.phase == phaseRunning && j.workDone >= getRequestedWork(j.task) {
+	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= getRequestedWork(j.task) {
 		c.endCompletedWork(j)
 	}
 	if j.phase >= phaseRunning {
 		c.followMove(j)
 		c.followGracePeriod(j)
 		c.advanceCommit(j)
+		c.reportEnd(j)
 	}
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
 	j.isWaiting = j.lastRequestID > j.answeredRequestID

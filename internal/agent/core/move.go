@@ -73,9 +73,12 @@ func (j *job) countParts() int {
 	return int(min(max(j.move.unsentBytes/minPartBytes, 1), maxPartCount))
 }
 
-// followMove makes the job's move that of its record.
+// followMove makes the job's move that of its record, unless the job has ended.
 func (c *Cell) followMove(j *job) {
 	attempt := j.task.Move.GetAttempt()
+	if j.hasEnded {
+		attempt = 0
+	}
 	// A handoff that was never reported cannot commit, so a job without a session may resume.
 	isPauseExpired := j.move != nil && j.move.state == movePaused && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
 	if j.move != nil && j.move.attempt != attempt || isPauseExpired {

@@ -73,9 +73,7 @@ func (c *Cell) reportCommit(j *job) {
 	pending := j.commit
 	var checkpoint *ledgerpb.Checkpoint
 	if pending.content != nil && (j.exit == nil || j.exit.Result != nil) {
-		checkpoint = &ledgerpb.Checkpoint{
-			Content: pending.content, WorkDone: pending.workDone, OutputCount: pending.outputCount, NewOutputs: j.listNewOutputs(),
-		}
+		checkpoint = j.describeCommit()
 	}
 	report := &ledgerpb.Report{}
 	if exit := j.exit; exit != nil {
@@ -130,7 +128,7 @@ func (c *Cell) reportRestoreWait(j *job) {
 // scheduleWorkWake makes the job due when its work ends, and reports its
 // progress if the reservation will end first. It follows the grant of power.
 func (c *Cell) scheduleWorkWake(j *job) {
-	if j.phase != phaseStarting && j.phase != phaseRunning || j.isPausedForMove() {
+	if j.phase != phaseStarting && j.phase != phaseRunning || j.isPausedForMove() || j.hasEnded {
 		return
 	}
 	remainingWork := getRequestedWork(j.task) - j.workDone

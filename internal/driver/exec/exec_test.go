@@ -154,6 +154,7 @@ type testJob struct {
 	exits           chan driver.Exit
 	checkpoints     chan []string
 	checkpointDelay atomic.Int64
+	hasEnded        atomic.Bool
 	// checkpointedState is the file "state" as the last checkpoint saw it.
 	checkpointedState atomic.Value
 	// onCheckpoint, if set, is called during the pause of each requested checkpoint.
@@ -161,6 +162,8 @@ type testJob struct {
 	allowsInconsistentCalls atomic.Bool
 	updatedSpec             atomic.Pointer[ledgerpb.Spec]
 }
+
+func (j *testJob) NotifyEnd() { j.hasEnded.Store(true) }
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
@@ -213,10 +216,18 @@ func (j *testJob) readState(name string) string {
 	return string(content)
 }
 
+// awaitResult returns the job's exit and, after status 0, the error of staging its declared outputs.
+func (j *testJob) awaitResult() (exit driver.Exit, err error) {
+	if exit = <-j.exits; exit == (driver.Exit{}) {
+		_, err = j.Instance.(driver.Cooperating).StageDeclaredOutputs(j.t.Context())
+	}
+	return exit, err
+}
+
 func (j *testJob) requireSuccess() {
 	j.t.Helper()
-	if exit := <-j.exits; exit != (driver.Exit{}) {
-		j.t.Fatalf("exit = %+v, stdout = %q, stderr = %q", exit, j.readLog(joblog.Stdout), j.readLog(joblog.Stderr))
+	if exit, err := j.awaitResult(); exit != (driver.Exit{}) || err != nil {
+		j.t.Fatalf("exit = %+v, error = %v, stdout = %q, stderr = %q", exit, err, j.readLog(joblog.Stdout), j.readLog(joblog.Stderr))
 	}
 }
 
@@ -322,16 +333,16 @@ func TestJobIsInterruptedIfAgentLacksDescriptorsForItsOutputs(t *testing.T) {
 	var limit syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(unix.RLIMIT_NOFILE, &limit))
 	for _, destination := range []string{"> report", "| umbra stage report"} {
-		// The data exceeds the buffers of a socket, so the agent has accepted the call by then.
-		j := startScript(t, "{ head -c 8M /dev/zero; echo > written; until test -d exhausted; do sleep 0.01; done; } "+destination,
+		// The data exceeds the buffers of a socket, so the agent has accepted the call by then. Only a repeated output needs another descriptor.
+		j := startScript(t, "head -c 8M /dev/zero | umbra stage report; { head -c 8M /dev/zero; echo > written; until test -d exhausted; do sleep 0.01; done; } "+destination,
 			func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"report"} })
 		require.WaitUntil(t, "the job has written its data", func() bool { return j.readState("written") != "" })
 		require.NoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
 		require.NoError(t, os.Mkdir(filepath.Join(j.StateDirectory, "exhausted"), 0o755))
-		exit := <-j.exits
+		exit, err := j.awaitResult()
 		require.NoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &limit))
-		if exit != (driver.Exit{Interrupted: true}) {
-			t.Errorf("%s: exit = %+v, expected an interruption", destination, exit)
+		if isDeclared := destination == "> report"; exit != (driver.Exit{Interrupted: !isDeclared}) || driver.IsExhaustion(err) != isDeclared {
+			t.Errorf("%s: exit = %+v, error = %v, expected an interruption, or an error that the agent retries", destination, exit, err)
 		}
 	}
 }
@@ -488,9 +499,9 @@ func TestDeclaredOutputsAreStagedOnlyWithExitStatusZero(t *testing.T) {
 		"mkfifo file":                   {"tiles/1", "tiles/2"},
 	} {
 		j := startScript(t, "mkdir tiles; touch tiles/1 tiles/2; "+script, func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"tiles/", "file", "tiles/1"} })
-		exit := <-j.exits
-		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{}) != (len(expected) == 3) {
-			t.Errorf("%s: exit = %+v, outputs = %q, expected %q", script, exit, names, expected)
+		exit, err := j.awaitResult()
+		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{} && err == nil) != (len(expected) == 3) {
+			t.Errorf("%s: exit = %+v, error = %v, outputs = %q, expected %q", script, exit, err, names, expected)
 		}
 	}
 }

@@ -27,10 +27,9 @@ const (
 
 // instance implements [driver.Instance].
 //
-// Three things write to the directories that a checkpoint captures, and Pause
-// halts each: the job's processes (stopped by the sandbox), its log pipes
-// (drained once the job has stopped), and the staging of outputs (held back by
-// the gate).
+// Pause halts what changes the files that a checkpoint captures: the job's processes
+// (stopped by the sandbox), its log pipes (drained once the job has stopped), and
+// the responses to its requests (held back by the gate).
 type instance struct {
 	job     driver.Job
 	sandbox *sandbox.Sandbox
@@ -46,7 +45,7 @@ type instance struct {
 	stopRequests func()
 	// hasExhaustionError is set once a call of the job has failed because the agent lacked a resource.
 	hasExhaustionError atomic.Bool
-	// isSignalled is set once the job has got its stop signal. It may then exit
+	// isSignalled is set once the stop signal is sent. A job that gets it may exit
 	// with any exit status, so the instance no longer decides the task's outcome.
 	isSignalled atomic.Bool
 	// forcedExit is the exit of a job that the driver has killed, or nil.
@@ -163,11 +162,13 @@ func (i *instance) releaseResources() {
 
 func (i *instance) awaitExit() {
 	defer close(i.finished)
+	i.sandbox.WaitForCommand()
+	i.notifyEnd()
 	ended := i.sandbox.Wait()
 	i.releaseResources()
 	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
 	engineFault := i.findEngineFault(ended)
-	var err error
+	_, wasSignalled := i.sandbox.GetCommandStatus()
 	switch forced := i.forcedExit.Load(); {
 	case forced != nil:
 		exit = *forced
@@ -175,37 +176,30 @@ func (i *instance) awaitExit() {
 		exit = newEngineExit(engineFault)
 	case ended.IsHostFault:
 		exit.Interrupted = true
-	case i.isSignalled.Load() && exit.Failure == "":
+	case wasSignalled && exit.Failure == "":
 		_ = i.job.Host.RequestCheckpoint(i.ctx) // fails only once the instance is stopped
 		exit = driver.Exit{Interrupted: true}
 	case exit == driver.Exit{}:
-		err = i.outputs.spoolDeclared(i.ctx, i.workingDirectory, i.job.Task.Spec.OutputPaths)
 	case exit.Failure == "" && i.hasExhaustionError.Load():
 		exit = driver.Exit{Interrupted: true}
 	default:
 		i.saveLogsForRetry()
 	}
-	// One step, so that no Pause returns the declared outputs before the exit is known.
-	_ = i.gate.runUnpaused(i.ctx, func() error { // fails only after Stop
-		if forced := i.forcedExit.Load(); forced != nil {
-			exit = *forced
-		} else if exit == (driver.Exit{}) {
-			exit = describeOutputError(errors.Join(err, i.outputs.stageSpooled(true)))
-		}
+	if i.ctx.Err() == nil {
 		i.job.Host.NotifyExit(exit)
-		return nil
-	})
+	}
 }
 
-// describeOutputError returns the exit of a job whose outputs were staged with err, which may be nil.
-func describeOutputError(err error) driver.Exit {
-	switch {
-	case err == nil:
-		return driver.Exit{}
-	case driver.IsExhaustion(err):
-		return driver.Exit{Interrupted: true}
+// notifyEnd tells the host if the command has ended, unless it has responded to its stop signal.
+func (i *instance) notifyEnd() {
+	if hasEnded, wasSignalled := i.sandbox.GetCommandStatus(); hasEnded && !wasSignalled && i.ctx.Err() == nil {
+		i.job.Host.NotifyEnd()
 	}
-	return driver.Exit{Failure: "commit outputs: " + err.Error()}
+}
+
+// StageDeclaredOutputs implements [driver.Cooperating].
+func (i *instance) StageDeclaredOutputs(ctx context.Context) ([]*umbrav1.Output, error) {
+	return i.outputs.stageDeclared(ctx, i.workingDirectory, i.job.Task.Spec.OutputPaths)
 }
 
 // killWithExit kills the job, which then ends with exit.
@@ -232,6 +226,7 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	if err := i.sandbox.Pause(ctx); err != nil {
 		return nil, err
 	}
+	i.notifyEnd()
 	if i.process != nil {
 		i.points.wasConsistent.Store(i.saveImage(ctx)) // Any state with an image is consistent.
 	} else {
@@ -241,18 +236,16 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 		pipe.drain()
 	}
 	// The state may record a finished PUT as done, so no checkpoint holds one without the other.
-	if i.IsStateConsistent() {
-		if err := i.outputs.stageSpooled(false); err != nil {
-			i.killWithExit(describeOutputError(err))
-			return nil, err
-		}
+	if hasEnded, _ := i.sandbox.GetCommandStatus(); !hasEnded && !i.IsStateConsistent() {
+		return nil, nil
 	}
 	return i.outputs.takeStaged(), nil
 }
 
 // hasFailed reports whether the job has ended in a state from which it should not resume.
 func (i *instance) hasFailed() bool {
-	return i.sandbox.HasFailed() && (!i.isSignalled.Load() || i.sandbox.Wait().Failure != "")
+	_, wasSignalled := i.sandbox.GetCommandStatus()
+	return i.sandbox.HasFailed() && (!wasSignalled || i.sandbox.Wait().Failure != "")
 }
 
 // SendStopSignal implements [driver.Cooperating].
@@ -269,23 +262,14 @@ func (i *instance) IsStateConsistent() bool {
 // MustRestart implements [driver.Cooperating].
 func (i *instance) MustRestart() bool { return i.points.wasRestarting.Load() }
 
-// commitCheckpoint commits the state and the spooled outputs. Once they are
-// staged it no longer depends on the caller, whose ctx bounds only the wait before.
+// commitCheckpoint commits the state and the staged outputs. Once the job is
+// held it no longer depends on the caller, whose ctx bounds only the wait before.
 func (i *instance) commitCheckpoint(ctx context.Context) error {
 	var mustRestart bool
 	isLastCall := i.isSignalled.Load()
 	err := i.gate.runUnpaused(ctx, func() (err error) {
-		mustRestart, err = i.points.beginRequest()
-		if err != nil {
-			return err
-		}
-		if mustRestart {
+		if mustRestart, err = i.points.beginRequest(); mustRestart {
 			i.logs[1].writeNotice(restartNotice)
-			return nil
-		}
-		err = i.outputs.stageSpooled(false)
-		if err != nil {
-			i.points.endRequest()
 		}
 		return err
 	})

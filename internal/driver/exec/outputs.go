@@ -11,7 +11,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,10 +38,8 @@ var (
 	errOutputLimit = errors.New("output limit exceeded")
 )
 
-// outputSet is the outputs directory of a job. An output is first spooled to the
-// scratch directory. It is linked into the outputs directory only with a state
-// from which the job can resume, or when the job exits with status 0, so no checkpoint holds a partial output, or
-// one that is ahead of the state.
+// outputSet is the outputs directory of a job. An output is spooled to the scratch directory, and is staged
+// by its rename, so the outputs directory holds only complete files. The agent decides which of them a version holds.
 type outputSet struct {
 	directory      string
 	spoolDirectory string
@@ -52,18 +49,7 @@ type outputSet struct {
 	mutex      sync.Mutex
 	totalBytes int64
 	totalCount int
-	spooled    []*spooledOutput
 	staged     []*umbrav1.Output // not yet taken by Pause
-}
-
-// spooledOutput is a complete file that is not yet an output.
-type spooledOutput struct {
-	*umbrav1.Output
-	spoolPath string
-	// isRepeat is set if the output exists with the same content.
-	isRepeat bool
-	// isDeclared is set for a file of Spec.OutputPaths, which commits only with the exit.
-	isDeclared bool
 }
 
 func computeOutputQuota(stateBytes int64) int64 { return max(stateBytes, minOutputQuota) }
@@ -94,37 +80,60 @@ func validateOutputName(name string) error {
 	return nil
 }
 
-// spoolOutput copies content to a scratch file, for a later call of stageSpooled.
-func (s *outputSet) spoolOutput(ctx context.Context, name string, content io.Reader, isDeclared bool) error {
+// stageOutput stages content under name, unless that output exists with the same content. An error affects no other output.
+func (s *outputSet) stageOutput(ctx context.Context, name string, content io.Reader) (*umbrav1.Output, error) {
 	if err := validateOutputName(name); err != nil {
-		return err
+		return nil, err
 	}
 	file, err := os.CreateTemp(s.spoolDirectory, "output")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name(), isDeclared: isDeclared}
+	output := &umbrav1.Output{Name: name}
+	defer func() { s.spooledBytes.Add(-output.SizeBytes) }()
 	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
-	err = errors.Join(err, file.Close())
-	if err == nil {
-		err = s.detectRepeat(output)
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = s.addFile(file.Name(), output)
 	}
-	if err == nil && !output.isRepeat {
-		err = s.addSpooled(output)
+	if err != nil {
+		os.Remove(file.Name())
 	}
-	if err != nil || output.isRepeat {
-		s.discardSpooled(output)
+	if errors.Is(err, fs.ErrExist) {
+		err = s.compareWithExisting(output)
 	}
-	return err
+	return output, err
 }
 
-func (s *outputSet) addSpooled(output *spooledOutput) error {
+// addFile renames the spool file of output. Its error is fs.ErrExist if the name, or a directory of it, is taken.
+func (s *outputSet) addFile(spoolPath string, output *umbrav1.Output) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.spooled)+len(s.staged) >= maxUncommittedCount {
+	target := filepath.Join(s.directory, output.Name)
+	switch _, err := os.Lstat(target); {
+	case err == nil, errors.Is(err, syscall.ENOTDIR):
+		return fs.ErrExist
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case s.totalBytes+output.SizeBytes > s.quotaBytes:
+		return fmt.Errorf("%w: more than %d bytes in all", errOutputLimit, s.quotaBytes)
+	case s.totalCount >= maxOutputCount:
+		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
+	case len(s.staged) >= maxUncommittedCount:
 		return fmt.Errorf("%w: more than %d outputs in one checkpoint", errOutputLimit, maxUncommittedCount)
 	}
-	s.spooled = append(s.spooled, output)
+	err := os.MkdirAll(filepath.Dir(target), 0o700)
+	if err == nil {
+		err = os.Rename(spoolPath, target)
+	}
+	if err != nil {
+		for name := path.Dir(output.Name); name != "."; name = path.Dir(name) {
+			os.Remove(filepath.Join(s.directory, name)) // An empty directory would take the name of a later output.
+		}
+		return err
+	}
+	s.staged = append(s.staged, output)
+	s.totalCount++
+	s.totalBytes += output.SizeBytes
 	return nil
 }
 
@@ -132,7 +141,7 @@ func (s *outputSet) addSpooled(output *spooledOutput) error {
 type spoolWriter struct {
 	ctx    context.Context
 	set    *outputSet
-	output *spooledOutput
+	output *umbrav1.Output
 	file   *os.File
 }
 
@@ -153,13 +162,10 @@ func computeDigest(content io.Reader) (string, error) {
 	return hex.EncodeToString(hasher.Sum(nil)), err
 }
 
-// detectRepeat compares output with the existing one of its name, if any. A job
+// compareWithExisting returns an error unless output repeats the existing one of its name. A job
 // that resumes repeats whatever it staged but had not yet recorded in its state.
-func (s *outputSet) detectRepeat(output *spooledOutput) error {
+func (s *outputSet) compareWithExisting(output *umbrav1.Output) error {
 	existing, err := os.Open(filepath.Join(s.directory, output.Name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var digest string
 	if err == nil {
 		defer existing.Close()
@@ -171,78 +177,14 @@ func (s *outputSet) detectRepeat(output *spooledOutput) error {
 	case err == nil && digest != output.Digest:
 		return jobapi.ErrOutputConflict
 	}
-	output.isRepeat = err == nil
 	return err
 }
 
-func (s *outputSet) discardSpooled(outputs ...*spooledOutput) {
-	for _, output := range outputs {
-		os.Remove(output.spoolPath)
-		s.spooledBytes.Add(-output.SizeBytes)
-	}
-}
-
-// stageSpooled stages all the spooled outputs or, after an error, none of them.
-// The declared ones, which are the last to be spooled, wait unless hasExited is set.
-func (s *outputSet) stageSpooled(hasExited bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count := slices.IndexFunc(s.spooled, func(output *spooledOutput) bool { return output.isDeclared && !hasExited })
-	if count < 0 {
-		count = len(s.spooled)
-	}
-	outputs := s.spooled[:count]
-	s.spooled = s.spooled[count:]
-	defer s.discardSpooled(outputs...)
-	var added []*umbrav1.Output
-	var addedBytes int64
-	for _, output := range outputs {
-		err := s.linkOutput(output)
-		if err == nil && !output.isRepeat {
-			added, addedBytes = append(added, output.Output), addedBytes+output.SizeBytes
-			err = s.checkLimits(len(added), addedBytes)
-		}
-		if err != nil {
-			for _, undone := range added {
-				os.Remove(filepath.Join(s.directory, undone.Name))
-			}
-			return fmt.Errorf("output %q: %w", output.Name, err)
-		}
-	}
-	s.staged = append(s.staged, added...)
-	s.totalCount += len(added)
-	s.totalBytes += addedBytes
-	return nil
-}
-
-// linkOutput gives a spool file its name, unless it is a repeat.
-func (s *outputSet) linkOutput(output *spooledOutput) error {
-	target := filepath.Join(s.directory, output.Name)
-	err := os.MkdirAll(filepath.Dir(target), 0o700)
-	if err == nil {
-		err = os.Link(output.spoolPath, target)
-	}
-	if errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.ENOTDIR) { // staged since it was spooled
-		return s.detectRepeat(output)
-	}
-	return err
-}
-
-func (s *outputSet) checkLimits(addedCount int, addedBytes int64) error {
-	switch {
-	case s.totalBytes+addedBytes > s.quotaBytes:
-		return fmt.Errorf("%w: more than %d bytes in all", errOutputLimit, s.quotaBytes)
-	case s.totalCount+addedCount > maxOutputCount:
-		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
-	}
-	return nil
-}
-
-// isEmpty reports whether no output is staged or committed.
+// isEmpty reports whether no version can hold an output.
 func (s *outputSet) isEmpty() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.totalCount == 0
+	return s.totalCount == len(s.staged)
 }
 
 func (s *outputSet) takeStaged() []*umbrav1.Output {
@@ -253,19 +195,24 @@ func (s *outputSet) takeStaged() []*umbrav1.Output {
 	return staged
 }
 
-// spoolDeclared spools the files at or below paths of the state directory. A
+// stageDeclared stages and returns the files at or below paths of the state directory. A
 // symlink counts as its target if that is a file inside the directory. It
 // skips what it cannot read, and returns the first such error.
-func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, paths []string) error {
+func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, paths []string) (outputs []*umbrav1.Output, _ error) {
 	root, err := os.OpenRoot(stateDirectory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer root.Close()
 	var firstSkipped error
+	isVisited := map[string]bool{}
 	visit := func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			err = s.spoolFile(ctx, stateView{root}, name)
+		if err == nil && !entry.IsDir() && !isVisited[name] {
+			isVisited[name] = true
+			var output *umbrav1.Output
+			if output, err = s.stageFile(ctx, stateView{root}, name); err == nil {
+				outputs = append(outputs, output)
+			}
 		}
 		if driver.IsExhaustion(err) || errors.Is(err, errOutputLimit) || ctx.Err() != nil {
 			return cmp.Or(err, context.Cause(ctx))
@@ -275,27 +222,28 @@ func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, pa
 	}
 	for _, declared := range paths {
 		if err := fs.WalkDir(stateView{root}, path.Clean(declared), visit); err != nil {
-			return err
+			return outputs, err
 		}
 	}
-	return firstSkipped
+	return outputs, firstSkipped
 }
 
-func (s *outputSet) spoolFile(ctx context.Context, state stateView, name string) error {
+func (s *outputSet) stageFile(ctx context.Context, state stateView, name string) (*umbrav1.Output, error) {
 	info, err := state.Stat(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !info.Mode().IsRegular() {
-		return fmt.Errorf("%q is not a regular file", name)
+		return nil, fmt.Errorf("%q is not a regular file", name)
 	}
 	file, err := state.Open(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	if err := s.spoolOutput(ctx, name, file, true); err != nil {
-		return fmt.Errorf("output %.300q: %w", name, err)
+	output, err := s.stageOutput(ctx, name, file)
+	if err != nil {
+		return nil, fmt.Errorf("output %.300q: %w", name, err)
 	}
-	return nil
+	return output, nil
 }

@@ -100,7 +100,7 @@ func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
 	var isOptional bool
 	var err error
 	for attempt := 1; ; attempt++ {
-		if !i.sandbox.IsEngineRunning() || i.hasCommandEnded() {
+		if !i.sandbox.IsEngineRunning() {
 			p.recordSave(nil, "", 0)
 			return false
 		}
@@ -129,12 +129,6 @@ func (i *instance) resumeForRetry(ctx context.Context) error {
 	i.sandbox.Resume()
 	time.Sleep(saveRetryDelay)
 	return i.sandbox.Pause(ctx)
-}
-
-// hasCommandEnded reports whether the engine is about to exit. It could still save an image, with no process to restore.
-func (i *instance) hasCommandEnded() bool {
-	_, err := os.Lstat(filepath.Join(i.job.StateDirectory, mailboxDirectoryName, sandbox.ExitFileName))
-	return err == nil
 }
 
 func (p *processMode) recordSave(saved *ledgerpb.Image, failure string, duration time.Duration) {

@@ -79,7 +79,7 @@ func (i *instance) answerRequest(ctx context.Context, method, path string, body 
 	case method == http.MethodPost && path == jobapi.CheckpointPath:
 		err = i.commitCheckpoint(ctx)
 	case method == http.MethodPut && isOutput:
-		err = i.outputs.spoolOutput(ctx, name, body, false)
+		_, err = i.outputs.stageOutput(ctx, name, body)
 	default:
 		return http.StatusNotFound, "expected POST /checkpoint, PUT /outputs/NAME or GET /epoch\n"
 	}

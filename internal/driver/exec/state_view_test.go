@@ -20,9 +20,9 @@ func TestDeclaredOutputFollowsSymlinksAsTheJobDoes(t *testing.T) {
 		"ln -s /run/a out":                             nil,
 	} {
 		j := startScript(t, "mkdir run; touch run/a; "+script, func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"out"} })
-		exit := <-j.exits
-		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{}) != (expected != nil) {
-			t.Errorf("%s: exit = %+v, outputs = %q, expected %q", script, exit, names, expected)
+		exit, err := j.awaitResult()
+		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{} && err == nil) != (expected != nil) {
+			t.Errorf("%s: exit = %+v, error = %v, outputs = %q, expected %q", script, exit, err, names, expected)
 		}
 	}
 }

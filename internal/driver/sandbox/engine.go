@@ -91,9 +91,6 @@ func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
 		return nil
 	}
 	if exit := readGuestExit(); exit != nil {
-		if exit.Code != 0 {
-			exit.UnsupportedCalls = strings.Join(gvisor.ListUnsupportedCalls(), ", ")
-		}
 		return exit
 	}
 	description := fmt.Sprint("exit status ", status.ExitStatus())
@@ -116,7 +113,11 @@ func readGuestExit() *Exit {
 	if json.Unmarshal(content[:count], &record) != nil {
 		return nil
 	}
-	return &Exit{Code: record.Code, Failure: record.Failure}
+	exit := &Exit{Code: record.Code, Failure: record.Failure}
+	if exit.Code != 0 {
+		exit.UnsupportedCalls = strings.Join(gvisor.ListUnsupportedCalls(), ", ")
+	}
+	return exit
 }
 
 func (e *engine) freeze() error {

@@ -129,8 +129,11 @@ type event struct {
 	PauseNumber uint64        `json:",omitempty"`
 	Usage       *driver.Usage `json:",omitempty"`
 	Exit        *Exit         `json:",omitempty"`
-	// Share and CoreLimit are those of the directive in effect.
+	// HasCommandEnded announces Exit, which follows a last measurement of the state directory.
+	HasCommandEnded bool `json:",omitempty"`
+	// Share, CoreLimit and Signal are those of the directive in effect.
 	Share, CoreLimit float64
+	Signal           unix.Signal
 	IsEngineLaunched bool
 }
 

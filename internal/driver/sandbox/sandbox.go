@@ -25,14 +25,17 @@ type Sandbox struct {
 	cgroup           *cgroup
 	control          *os.File
 	directiveChanged wait.Signal
-	done             chan struct{}
-	exit             Exit // valid once done is closed
+	// commandEnded is closed no later than done.
+	commandEnded chan struct{}
+	done         chan struct{}
+	exit         Exit // valid once done is closed
 
 	mutex     sync.Mutex
 	directive directive
 	// measurement is the last event with a usage.
 	measurement      event
 	isEngineLaunched bool
+	wasSignalled     bool
 	lastPauseNumber  uint64
 	paused           chan struct{} // closed when directive.PauseNumber is reported
 }
@@ -81,7 +84,10 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 }
 
 func newSandbox(control *os.File, supervisor *exec.Cmd) *Sandbox {
-	return &Sandbox{supervisor: supervisor, control: control, directiveChanged: wait.NewSignal(), done: make(chan struct{}), measurement: event{Usage: &driver.Usage{}}}
+	return &Sandbox{
+		supervisor: supervisor, control: control, directiveChanged: wait.NewSignal(),
+		commandEnded: make(chan struct{}), done: make(chan struct{}), measurement: event{Usage: &driver.Usage{}},
+	}
 }
 
 func createControlSocket() (local, remote *os.File, err error) {
@@ -151,6 +157,8 @@ func (s *Sandbox) awaitSetup(ctx context.Context, decoder *json.Decoder, request
 
 func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 	defer close(s.done)
+	recordCommandEnd := sync.OnceFunc(func() { close(s.commandEnded) })
+	defer recordCommandEnd()
 	var exit *Exit
 	for exit == nil {
 		var received event
@@ -165,8 +173,11 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		if received.Usage != nil {
 			s.measurement = received
 		}
-		s.isEngineLaunched = received.IsEngineLaunched
+		s.isEngineLaunched, s.wasSignalled = received.IsEngineLaunched, received.Signal != 0
 		s.mutex.Unlock()
+		if received.HasCommandEnded {
+			recordCommandEnd()
+		}
 	}
 	s.control.Close()
 	// Process 1 is reaped only after every other process of its namespace.
@@ -279,6 +290,21 @@ func (s *Sandbox) HasFailed() bool {
 		return false
 	}
 }
+
+// GetCommandStatus reports whether the command has ended, and whether Signal had taken effect until then. It does not block.
+func (s *Sandbox) GetCommandStatus() (hasEnded, wasSignalled bool) {
+	select {
+	case <-s.commandEnded:
+		hasEnded = true
+	default:
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return hasEnded, s.wasSignalled
+}
+
+// WaitForCommand returns once the command has ended, which may be seconds before Wait does.
+func (s *Sandbox) WaitForCommand() { <-s.commandEnded }
 
 // Wait returns once every process of the sandbox is gone.
 func (s *Sandbox) Wait() Exit {

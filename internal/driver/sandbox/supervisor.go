@@ -129,7 +129,7 @@ func runSupervisor() {
 }
 
 func (s *supervisor) sendEvent(e event) {
-	e.Share, e.CoreLimit = s.directive.Share, s.directive.CoreLimit
+	e.Share, e.CoreLimit, e.Signal = s.directive.Share, s.directive.CoreLimit, s.directive.Signal
 	e.IsEngineLaunched = s.engine != nil && s.engine.isRunning
 	if s.encoder.Encode(e) != nil {
 		os.Exit(1)
@@ -155,6 +155,9 @@ func (s *supervisor) superviseJob() Exit {
 		select {
 		case received := <-s.directives:
 			if received.Signal != s.directive.Signal && s.commandPID != 0 {
+				if exit := s.collectChildren(); exit != nil {
+					return *exit
+				}
 				_ = unix.Kill(s.commandPID, received.Signal) // cannot fail, since the command is not reaped yet
 			}
 			s.directive = received
@@ -246,6 +249,10 @@ func (s *supervisor) stopJob() (time.Duration, *Exit) {
 		return 0, nil
 	}
 	if s.directive.PauseNumber != 0 && s.directive.PauseNumber != s.reportedPauseNumber {
+		// A job that has exited is quiescent too, and must not pass for one that will continue.
+		if exit := s.findExit(); exit != nil {
+			return 0, exit
+		}
 		s.reportedPauseNumber = s.directive.PauseNumber
 		s.sendEvent(event{PauseNumber: s.directive.PauseNumber})
 	}
@@ -346,16 +353,31 @@ func (s *supervisor) collectChildren() *Exit {
 		case pid == s.commandPID:
 			exit = &Exit{Code: getExitCode(status)}
 		}
-		if exit == nil {
-			continue
+		if exit != nil {
+			return s.completeExit(exit)
 		}
-		// A shell passes on the status of a killed child.
-		if exit.Code == killedCode && countHostKills() > s.hostKillCount {
-			exit = &Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
-		}
-		// A short job may break the limit between two checks.
-		return cmp.Or(s.checkStorage(), exit)
 	}
+}
+
+// findExit is collectChildren, and also finds the exit of a command whose engine has yet to end.
+func (s *supervisor) findExit() *Exit {
+	if s.engine != nil {
+		if exit := readGuestExit(); exit != nil {
+			return s.completeExit(exit)
+		}
+	}
+	return s.collectChildren()
+}
+
+// completeExit announces that the command has ended with exit, and returns the job's exit.
+func (s *supervisor) completeExit(exit *Exit) *Exit {
+	s.sendEvent(event{HasCommandEnded: true})
+	// A shell passes on the status of a killed child.
+	if exit.Code == killedCode && countHostKills() > s.hostKillCount {
+		exit = &Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
+	}
+	// A short job may break the limit between two checks.
+	return cmp.Or(s.checkStorage(), exit)
 }
 
 // countHostKills returns how many processes the kernel has killed for lack of memory, in any cgroup.

@@ -25,6 +25,8 @@ type host struct {
 	fixture *fixture
 }
 
+func (host) NotifyEnd() {}
+
 func (h host) NotifyExit(exit driver.Exit) { h.fixture.exits <- exit }
 func (h host) GetTask() *ledgerpb.Task     { return h.fixture.job.Task }
 

@@ -1,0 +1,179 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The driver enforces a program's limits. These bound what a capture stores
+// beyond them, since a chunk may include some holes.
+const (
+	maxInflation   = 3
+	maxResultBytes = 2 << 30
+)
+
+// versionPlan is what a version holds besides the logs. Its state, work and outputs are those of one instant.
+type versionPlan struct {
+	// At most one of state and repeatedState is set.
+	state         *checkpoint.Source
+	repeatedState *checkpoint.Version
+	workDone      int64
+	// addedOutputs extends the outputs of the last version.
+	addedOutputs []*umbrav1.Output
+}
+
+// planVersion chooses the instant that a capture of the paused instance stores: the present one, or else its resume point.
+func (w *workspace) planVersion(operation *core.Operation, hasFailed bool) versionPlan {
+	cooperating, isCooperating := w.instance.(driver.Cooperating)
+	if isCooperating && cooperating.MustRestart() {
+		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
+	}
+	present := versionPlan{workDone: operation.WorkDone, addedOutputs: w.stagedOutputs}
+	switch {
+	case operation.Purpose == core.PurposeResult && !hasFailed:
+		return present
+	case hasFailed && (!isCooperating || w.resumePoint == checkpoint.Version{}):
+		return versionPlan{}
+	case hasFailed, isCooperating && !cooperating.IsStateConsistent():
+		return versionPlan{repeatedState: new(w.resumePoint), workDone: w.resumeWork}
+	}
+	present.state = w.state
+	return present
+}
+
+// captureVersion stores a version of the directories, and fills in result.
+func (w *workspace) captureVersion(ctx context.Context, operation *core.Operation, result *core.Result) error {
+	c, task := w.cell, operation.Task
+	isPrecopy := operation.Purpose == core.PurposePrecopy
+	if isPrecopy || operation.Purpose == core.PurposeHandoff {
+		c.reachPoint(ctx, fault.PointReserved, task)
+	}
+	partialOutputs, err := w.prepareResult(ctx, operation, result)
+	if err != nil {
+		return err
+	}
+	if needsPrecapture(operation) {
+		release, err := c.store.Precapture(ctx, checkpoint.ObjectID(w.taskID), w.state, computeMaxCaptureBytes(task.Spec))
+		defer release()
+		if err != nil && ctx.Err() == nil { // The capture meets the same error, unless the job's writes caused it.
+			c.agent.Logger.Warn("precapture", "cell", c.name, "id", w.taskID, "error", err)
+		}
+	}
+	if imaging, isImaging := w.instance.(driver.Imaging); isImaging {
+		imaging.PrepareImage()
+	}
+	pausedAt := time.Now()
+	resume := sync.OnceFunc(func() {
+		w.instance.Resume()
+		if task.Spec.Exec != nil {
+			result.PausedTime = time.Since(pausedAt).Milliseconds()
+		}
+	})
+	defer resume()
+	outputs, err := w.instance.Pause(ctx, operation.WorkDone)
+	if err != nil {
+		return err
+	}
+	w.stagedOutputs = append(w.stagedOutputs, outputs...)
+	plan := w.planVersion(operation, operation.HasFailed || result.Failure != "")
+	plan.addedOutputs, result.OutputsAheadCount = slices.Concat(plan.addedOutputs, partialOutputs), uint64(len(partialOutputs))
+	request := checkpoint.CaptureRequest{
+		Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), State: plan.state, RepeatStateOf: plan.repeatedState,
+		Result: w.result, MaxBytes: computeMaxCaptureBytes(task.Spec), OnRead: resume,
+	}
+	if ledger.HasProcessLayout(task.Spec) {
+		request.StableDirectory = driver.ImageDirectoryName
+	}
+	if isPrecopy {
+		resume()
+	} else {
+		request.AppendOnly = w.capturedOutputs
+		for _, output := range plan.addedOutputs {
+			request.AddedPaths = append(request.AddedPaths, output.Name)
+		}
+		if request.Metadata, err = json.Marshal(snapshotLabel{
+			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
+			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(request),
+		}); err != nil {
+			return err
+		}
+	}
+	snapshot, err := c.captureAndSendParts(ctx, operation, request, result)
+	if errors.Is(err, os.ErrPermission) && task.Spec.Exec != nil {
+		return fmt.Errorf("%w: %w", driver.ErrJobFailed, err) // The job has made one of its files unreadable.
+	} else if err != nil {
+		return err
+	}
+	if !isPrecopy {
+		result.Outputs, result.UnsavedWork = plan.addedOutputs, operation.WorkDone-plan.workDone
+		if len(plan.addedOutputs) > 0 {
+			w.stagedOutputs = nil
+		}
+		if snapshot.State.Exists() {
+			w.resumePoint, w.resumeWork = snapshot.Version, plan.workDone
+		}
+	}
+	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+	result.Content = describeSnapshot(snapshot)
+	return nil
+}
+
+// prepareResult completes the outcome of a program in result, if the operation captures its result. If the program has
+// exited with status 0 but without one of its declared outputs, it returns those of the others that no version holds yet.
+func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation, result *core.Result) (partialOutputs []*umbrav1.Output, err error) {
+	cooperating, isCooperating := w.instance.(driver.Cooperating)
+	if !isCooperating || operation.Purpose != core.PurposeResult {
+		return nil, nil
+	}
+	if !operation.HasFailed {
+		declared, err := cooperating.StageDeclaredOutputs(ctx)
+		if err == nil || driver.IsExhaustion(err) || ctx.Err() != nil {
+			return nil, err
+		}
+		result.Failure = "commit outputs: " + err.Error()
+		partialOutputs = slices.DeleteFunc(declared, func(output *umbrav1.Output) bool { return w.capturedOutputs.HasFile(output.Name) })
+	}
+	result.SuspectedCellFault, err = w.findSpaceShortage()
+	return partialOutputs, err
+}
+
+// needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.
+func needsPrecapture(operation *core.Operation) bool {
+	spec := operation.Task.Spec
+	return operation.Purpose >= core.PurposePeriodic && spec.Exec != nil && ledger.GetPresentMode(operation.Task) != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+}
+
+func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
+	if spec.Exec == nil {
+		return 0
+	}
+	return maxInflation*ledger.GetCheckpointBytes(spec) + maxResultBytes
+}
+
+// describeImage returns the image in the state tree that request captures or repeats. It is nil except in process mode.
+func (w *workspace) describeImage(request checkpoint.CaptureRequest) *ledgerpb.Image {
+	imaging, isImaging := w.instance.(driver.Imaging)
+	if !isImaging || !ledger.HasProcessLayout(w.job.Task.Spec) {
+		return nil
+	}
+	image, failure := imaging.DescribeImage()
+	if request.RepeatStateOf != nil {
+		snapshot, _ := w.cell.store.GetSnapshot(request.Object, *request.RepeatStateOf) // The capture fails without it, unless it is the empty tree.
+		image = describeSnapshot(snapshot).Image
+	}
+	return &ledgerpb.Image{EngineId: image.GetEngineId(), IsOptional: image.GetIsOptional(), Failure: core.SanitizeMessage(failure)}
+}
