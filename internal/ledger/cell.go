@@ -35,7 +35,7 @@ type Cell struct {
 	storageTaskIDs IDSet
 	objectIDs      IDSet
 	taskIDs        IDSet
-	// neededCopyCount counts the active replicas of objects with data, and
+	// neededCopyCount counts the replicas that hold, held or are to hold an object's data, and
 	// verifiedCopyCounts the verified ones among them, by incarnation.
 	neededCopyCount    int
 	verifiedCopyCounts map[uint64]int
@@ -55,15 +55,21 @@ func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objec
 // ObjectCount returns the number of objects that Objects yields.
 func (c *Cell) ObjectCount() int { return len(c.objectIDs) }
 
-// MissingCopyCount returns the number of copies that the cell should hold, and that repair has yet to make.
+// NeededCopyCount returns the number of copies that the cell should hold until repair replaces them.
+func (c *Cell) NeededCopyCount() int { return c.neededCopyCount }
+
+// MissingCopyCount returns how many of those are not known to be on its disk. That is all of them while the cell is silent.
 func (c *Cell) MissingCopyCount() int {
+	if c.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+		return c.neededCopyCount
+	}
 	return c.neededCopyCount - c.verifiedCopyCounts[c.Record.Incarnation]
 }
 
 // countReplica adds the cell's replica of object to the totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countReplica(object *ledgerpb.Object, replica *ledgerpb.Replica, sign int) {
 	c.ReservedStorage += int64(sign) * object.ReservedBytes
-	if replica.Retiring || !HasData(object.Content) {
+	if replica.Retiring && !replica.Verified && !replica.HadCopy || !HasData(object.Content) {
 		return
 	}
 	c.neededCopyCount += sign

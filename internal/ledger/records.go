@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// CheckpointDestroyedFailure is the failure of a task whose object was deleted because no copy was left.
+// CheckpointDestroyedFailure is the failure of a task that cannot resume because no copy is left.
 const CheckpointDestroyedFailure = "every copy of the last checkpoint was destroyed"
 
 // IsFinished reports whether the task's status is final.

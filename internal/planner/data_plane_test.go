@@ -393,6 +393,7 @@ func TestTaskFailsWhenEveryCopyIsDestroyed(t *testing.T) {
 	for _, cell := range d.listHolders(id) {
 		d.replaceDisks(cell)
 	}
+	d.advance(replication.LostCopyTimeout + 3*second)
 
 	if task := d.state.Task(id); task != nil {
 		t.Errorf("task = %v, expected it to fail rather than repeat its outputs", task)

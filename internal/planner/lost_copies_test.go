@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 func (d *dataPlane) scheduleMaintenance(cell string, start, end int64) {
@@ -93,7 +94,13 @@ func TestInstanceThatWaitsForLostResumePointEnds(t *testing.T) {
 
 		if isPoint {
 			d.expectResumedFrom(id, 0)
-		} else if task := d.state.Task(id); task != nil {
+			continue
+		}
+		if task := d.state.Task(id); task.Status != pb.Status_STATUS_PENDING {
+			t.Errorf("task = %v, expected it to wait for a copy without an instance", task)
+		}
+		d.advance(replication.LostCopyTimeout)
+		if task := d.state.Task(id); task != nil {
 			t.Errorf("task = %v, expected it to fail rather than repeat its outputs", task)
 		}
 	}

@@ -98,6 +98,8 @@ type Core struct {
 	pipeline  pipeline
 	reads     readQueue
 	publisher *publisher
+	// cellSessions holds the session in which each cell last registered.
+	cellSessions map[string]*Session
 
 	lastMaintenanceTime int64
 	// cutStartTime is since when control commands have been left after their turn, or 0.
@@ -113,6 +115,7 @@ type Core struct {
 // NewCore loads the live records from records. Call SetLog before any other method.
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
 	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }, hasVersion3: func() bool { return true }}
+	c.cellSessions = map[string]*Session{}
 	for class := range c.queues {
 		c.queues[class].capacity = limitsByClass[class].capacity
 	}

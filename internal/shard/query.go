@@ -62,6 +62,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	case *shardpb.Query_Cell:
 		if cell := state.Cell(kind.Cell); cell != nil {
 			addCellDetails(cell, result)
+			c.countDisconnectedCopies(result.Cells)
 		}
 	case *shardpb.Query_CellRecord:
 		if cell := state.Cell(kind.CellRecord); cell != nil {
@@ -69,6 +70,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		}
 	case *shardpb.Query_Cells:
 		listCells(state, kind.Cells, query.IncludeJobs, page, result)
+		c.countDisconnectedCopies(result.Cells)
 	case *shardpb.Query_Object:
 		addObject(state, state.Object(kind.Object), result)
 	case *shardpb.Query_Artifact:
@@ -187,6 +189,16 @@ func listCells(state *ledger.State, platform string, includesJobs bool, page sto
 			}
 		}
 		result.Cells = append(result.Cells, summary)
+	}
+}
+
+// countDisconnectedCopies counts as missing every copy on a cell that has no session. Its disk
+// may have been replaced, which the ledger learns only seconds later.
+func (c *Core) countDisconnectedCopies(summaries []*shardpb.CellSummary) {
+	for _, summary := range summaries {
+		if session := c.cellSessions[summary.Record.Name]; session == nil || !c.isOpen(session) {
+			summary.MissingCopyCount = uint32(c.state.Cell(summary.Record.Name).NeededCopyCount())
+		}
 	}
 }
 

@@ -188,6 +188,9 @@ func (c *Core) captureSchedules() {
 		// No command that retires a cell runs between a registration and the end of its Step.
 		ledgerCell := c.state.Cell(cell.name)
 		cell.name, cell.platform = ledgerCell.Name, ledgerCell.Record.Platform
+		if c.isOpen(cell.session) {
+			c.cellSessions[cell.name] = cell.session
+		}
 		update := schedule.MakeFullUpdate(ledgerCell, c.state.Sequence())
 		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {

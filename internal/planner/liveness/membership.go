@@ -43,8 +43,7 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
-	hasNewDisk := previous == nil || previous.DiskId != agent.GetDiskId()
-	if hasNewDisk {
+	if previous == nil || previous.DiskId != agent.GetDiskId() {
 		record.Incarnation++
 		record.Quarantine = nil
 	}
@@ -58,11 +57,7 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 		m.recordReplacement(record, previous)
 		transaction.Tasks = m.restartLostInstances(now, cell, registration.Retained)
 	}
-	result := m.committer.CommitResult(transaction, &ledgerpb.Result{})
-	if hasNewDisk && result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
-		m.replicas.SearchNewDisk(now, m.state.Cell(record.Name))
-	}
-	return result
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks

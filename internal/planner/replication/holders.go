@@ -92,6 +92,7 @@ func (m *Manager) DesignateReplica(object *ledgerpb.Object, cell *ledgerpb.Cell)
 	}
 	if replica.Grant == 0 || replica.Incarnation != cell.Incarnation {
 		replica.Grant, replica.Incarnation = m.state.Sequence()+1, cell.Incarnation
+		replica.HadCopy = mayHoldCopy(replica)
 		replica.Verified, replica.Fetching = false, false
 		replica.Point, replica.FetchingPoint = nil, nil
 	}

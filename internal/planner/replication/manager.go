@@ -44,7 +44,8 @@ type Manager struct {
 	inputLocations inputLocations
 	// consumerCounts counts, by object id, the live tasks that have a task's outputs as an input. Such an object does not expire.
 	consumerCounts map[uint64]int
-	returning      returningDisks
+	// lossDeadlines holds, by object id, the end of LostCopyTimeout for each object without a copy. It is local to one term of leadership.
+	lossDeadlines map[uint64]int64
 	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
 	penalizedUntil map[string]int64
 }
@@ -54,7 +55,7 @@ func NewManager(state *ledger.State, committer *commit.Committer, planner Planne
 	return &Manager{
 		state: state, committer: committer, planner: planner, IsUpgraded: func() bool { return true }, repairs: newRepairQueue(),
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
-		consumerCounts: map[uint64]int{}, returning: returningDisks{searchDeadlines: map[string]int64{}},
+		consumerCounts: map[uint64]int{}, lossDeadlines: map[uint64]int64{},
 	}
 }
 
@@ -128,6 +129,9 @@ func (m *Manager) countMove(task *ledgerpb.Task, sign int) {
 func (m *Manager) observeObject(old, object *ledgerpb.Object) {
 	m.countObject(old, -1)
 	m.countObject(object, 1)
+	if len(m.lossDeadlines) > 0 && !m.hasNoCopy(object) {
+		delete(m.lossDeadlines, old.GetId())
+	}
 	if object == nil {
 		m.repairs.remove(old.Id)
 		m.updateBandwidthCharge(old.Id)
@@ -163,8 +167,11 @@ func (m *Manager) queueHolder(cell *ledger.Cell) {
 	}
 }
 
-// BecomeLeader forgets the penalties of an earlier term.
-func (m *Manager) BecomeLeader() { clear(m.penalizedUntil) }
+// BecomeLeader forgets the penalties and timers of an earlier term.
+func (m *Manager) BecomeLeader() {
+	clear(m.penalizedUntil)
+	clear(m.lossDeadlines)
+}
 
 // PenalizeCell makes a cell that has failed a transfer the last choice for a copy, for penaltyDuration.
 func (m *Manager) PenalizeCell(now int64, name string) {

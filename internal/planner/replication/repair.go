@@ -116,14 +116,10 @@ func (m *Manager) needsResumePoint(task *ledgerpb.Task, isWaitReported bool) boo
 // repairObject commits the next step toward the replicas that the object should have. isWaitReported is as in needsResumePoint.
 func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	old, task := m.state.Object(id), m.state.Task(id)
-	if m.hasNoCopy(old) {
-		m.returning.lostIDs.Insert(id)
-	} else {
-		m.returning.lostIDs.Delete(id)
-	}
 	if old == nil {
 		return
 	}
+	m.startLossTimer(now, old)
 	object := proto.CloneOf(old)
 	transaction := m.committer.NewTransaction(now)
 	transaction.Objects = []*ledgerpb.Object{object}
@@ -134,13 +130,12 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 		object.Deleted = true
 	case hasObsoleteState(old):
 		releaseState(object)
-	case m.hasLostEveryCopy(old, task) && m.needsResumePoint(task, isWaitReported):
-		failed := lifecycle.CopyTask(task)
-		lifecycle.FinishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
-		failed.Failure = ledger.CheckpointDestroyedFailure
-		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
 	default:
-		if repaired := m.repairPoints(now, task, object, isWaitReported); repaired != task {
+		repaired := m.awaitLostCheckpoint(now, task, object, isWaitReported)
+		if repaired == task {
+			repaired = m.repairPoints(now, task, object, isWaitReported)
+		}
+		if repaired != task {
 			task = repaired
 			transaction.Tasks = []*ledgerpb.Task{task}
 		}
@@ -169,11 +164,6 @@ func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
 	return max(object.ExpiresAt, object.PinnedUntil)
 }
 
-// hasLostEveryCopy reports whether task, which may be nil, would resume from a checkpoint of which no disk has a copy.
-func (m *Manager) hasLostEveryCopy(object *ledgerpb.Object, task *ledgerpb.Task) bool {
-	return task != nil && len(ledger.GetPoints(task)) == 0 && m.hasNoCopy(object)
-}
-
 // isFullyReplicated reports whether the object has exactly the replicas that it needs.
 func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
 	holders := make([]string, 0, len(object.Replicas))
@@ -194,33 +184,22 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	if ledger.IsStarted(task) {
 		ownCell = task.Cell
 	}
-	isLost := m.hasNoCopy(object)
+	m.keepFormerHolders(now, object, task)
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
-		if isLost && !m.state.IsCurrent(replica) {
-			// The cell's other disk may be an earlier one that has returned with the last copy, so it must look before it deletes.
-			m.DesignateReplica(object, cell.Record)
-		}
 		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}
 	}
 	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
-		// A lost cell may return with an earlier disk that has the last copy.
-		record := m.state.Cell(replica.Cell).Record
-		mayReturn := ownCell == "" && !ledger.IsLeavingService(record) && !record.Telemetry.GetDegraded() && !lifecycle.IsConnected(m.state, replica.Cell)
-		mayHaveLastCopy := isLost && (mayReturn || now < m.returning.searchDeadlines[replica.Cell])
-		isUseless := replica.Retiring && !replica.Verified && !mayHaveLastCopy && !m.isPointNeeded(object, task, replica)
+		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica)
 		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
 	if task.GetMove() == nil {
 		m.reactivateReplicas(now, object, task)
 		m.choosePartner(now, object, task)
 		m.addMissingReplicas(now, object, task, ownCell)
-		// Without a known copy or a job that makes one, any replica may be on the disk that returns.
-		if !isLost || ownCell != "" {
-			m.releaseSurplusReplicas(object, task, ownCell)
-		}
+		m.releaseSurplusReplicas(object, task, ownCell)
 	} else {
 		// A job may exit during its move, whose chain may be too short for its result.
 		m.addMissingReplicas(now, object, task, ownCell)
@@ -300,7 +279,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 			return other == replica || other.Retiring
 		})
 		isSurplus := m.state.AreSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), ownCell) &&
-			(!replica.Verified || m.state.HasRequiredCopies(others, "") && m.hasSpareCopy(object, replica))
+			(!mayHoldCopy(replica) || m.state.HasRequiredCopies(others, "") && m.hasSpareCopy(object, replica))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
@@ -370,8 +349,13 @@ func (m *Manager) RecordCopy(now int64, cellName string, report *ledgerpb.CopyRe
 	}
 	object := proto.CloneOf(old)
 	replica = ledger.FindReplica(object, cellName)
-	replica.Verified, replica.Fetching = report.Verified, false
-	return m.commitObject(now, object)
+	replica.Verified, replica.HadCopy, replica.Fetching = report.Verified, !report.Verified, false
+	wasLost := m.hasNoCopy(old)
+	result := m.commitObject(now, object)
+	if wasLost {
+		m.planner.RetryTask(now, object.Id)
+	}
+	return result
 }
 
 // ReplaceFailedReplica retires a replica that cannot store the object, so that

@@ -44,8 +44,9 @@ func (m *Manager) CheckCopyStorage(now int64, task *ledgerpb.Task, cell *ledger.
 // advance reservation of another task would then lack storage. task may be nil. An object
 // without CreatedAt is only planned, and needs the storage in the task's window.
 func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, task *ledgerpb.Task) (canStore, hasConflict bool) {
-	if ledger.FindReplica(object, cell.Name) != nil {
-		return true, false
+	if replica := ledger.FindReplica(object, cell.Name); replica != nil {
+		// A former holder keeps its reservation even on a new disk that is too small for it.
+		return !replica.HadCopy || !IsStorageOvercommitted(cell), false
 	}
 	if object.ReservedBytes == 0 {
 		return !IsStorageOvercommitted(cell), false
