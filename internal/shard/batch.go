@@ -81,10 +81,10 @@ func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 }
 
 // applyBatch applies another leader's batch. A batch that was planned in
-// another term, or on another predecessor, changes nothing on any replica.
+// another term changes nothing on any replica.
 //
-// Any other refusal is an error that stops the replica: the proposer accepted
-// the same transaction on the same predecessor, so the two have diverged, and
+// Any other refusal is an error that stops the replica: the batches of a term have no
+// gaps, and their proposer accepted each transaction, so the two have diverged, and
 // skipping it would drop a decision that may have been acknowledged.
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	batch := &storepb.Batch{}
@@ -102,7 +102,7 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 			return nil, err
 		}
 	}
-	if batch.Term != event.Term || first.Sequence != c.state.Sequence()+1 {
+	if batch.Term != event.Term {
 		c.stats.RefusedBatches++
 		c.logger.Error("refused a batch", "index", event.Index, "term", event.Term, "batch_term", batch.Term)
 		return nil, nil

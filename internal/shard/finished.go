@@ -187,11 +187,20 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 	if isPointerSuperseded(task, queued.command.GetSubmit()) {
 		return nil, nil
 	}
+	// The store may lag behind the ledger.
+	if task != nil && c.hasExpired(task, c.state.Time()) {
+		return nil, nil
+	}
 	// An earlier leader may have expired the request ID, and accepted it again.
 	if task != nil && c.state.FindTask(key.Tenant, key.RequestID) != nil {
 		return nil, nil
 	}
 	return task, nil
+}
+
+// hasExpired reports whether a replica may delete task once it has a transaction with the time now.
+func (c *Core) hasExpired(task *ledgerpb.Task, now int64) bool {
+	return c.state.ComputeRetention(now).ComputeCutoffs().HasExpired(task)
 }
 
 // isPointerSuperseded reports whether task, which may be nil, is a pointer that

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,15 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // DefaultTaskRetention applies when the policy sets none.
-const DefaultTaskRetention = 30 * 24 * time.Hour
+const DefaultTaskRetention = ledger.DefaultTaskRetention * time.Millisecond
 
 const (
-	// pointerMargin allows for a task that finishes after its deadline, as it may after an outage.
-	pointerMargin = 7 * 24 * time.Hour
+	pointerMargin = ledger.PointerMargin * time.Millisecond
 	// minimumExpiredKeys is how many more keys a write may delete than it schedules for deletion.
 	minimumExpiredKeys = 8192
 	// expiryRowBytes is the size at which a row takes no more tasks.
@@ -27,20 +26,25 @@ const (
 )
 
 func getRetention(policy *ledgerpb.Policy) int64 {
-	return cmp.Or(policy.TaskRetention, DefaultTaskRetention.Milliseconds())
+	return ledger.GetTaskRetention(policy)
 }
 
-// expiryTable deletes a finished task's rows one retention after it finished.
+// expiryTable deletes the rows of expired tasks. Each replica does so at its own pace, and its reads omit those tasks meanwhile.
 // Each row of the table lists the keys of tasks that finished in one second of
 // one write, so expiry reads no task. One prefix stands for a task's decisions, and one for its specs.
 type expiryTable struct {
-	// newRows holds the lists of the write in progress, by time.
-	newRows     map[int64][][]byte
+	// newRows holds the lists of the write in progress.
+	newRows     map[expiryListKey][][]byte
 	newKeyCount int
-	// cursor precedes the first row, and skips the tombstones of earlier ones.
-	cursor []byte
+	// A cursor precedes the first row of its table, and skips the tombstones of earlier ones.
+	cursors map[byte][]byte
 	// postponedUntil holds tableRequeues.
 	postponedUntil map[uint64]int64
+}
+
+type expiryListKey struct {
+	table byte
+	time  int64
 }
 
 func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bool, now int64) {
@@ -49,14 +53,17 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bo
 		now = max(now, task.Spec.GetDeadline()) + pointerMargin.Milliseconds()
 	}
 	const second = 1000
-	now += second - now%second
-	if e.newRows == nil {
-		e.newRows = map[int64][][]byte{}
+	listKey := expiryListKey{tableTaskExpiry, now + second - now%second}
+	if ledger.LeadsToOutputs(task) {
+		listKey.table = tableExpiry
 	}
-	lists := e.newRows[now]
+	if e.newRows == nil {
+		e.newRows = map[expiryListKey][][]byte{}
+	}
+	lists := e.newRows[listKey]
 	if len(lists) == 0 || len(lists[len(lists)-1]) >= expiryRowBytes {
 		lists = append(lists, nil)
-		e.newRows[now] = lists
+		e.newRows[listKey] = lists
 	}
 	addKey := func(key []byte) {
 		lists[len(lists)-1] = protowire.AppendBytes(lists[len(lists)-1], key)
@@ -77,41 +84,40 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bo
 
 // addRows completes the write that ends with the given sequence.
 func (e *expiryTable) addRows(rows *rowBuffer, sequence uint64) {
-	for finishTime, lists := range e.newRows {
+	for listKey, lists := range e.newRows {
 		for part, keys := range lists {
-			rows.put(makeNumberKey(tableExpiry, uint64(finishTime), sequence, uint64(part)), keys)
+			rows.put(makeNumberKey(listKey.table, uint64(listKey.time), sequence, uint64(part)), keys)
 		}
 	}
 	clear(e.newRows)
 	e.newKeyCount = 0
 }
 
-// deleteExpired deletes a bounded number of the tasks that finished before limitTime.
-func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime int64) (err error) {
-	if e.cursor == nil {
-		e.cursor = makeNumberKey(tableExpiry)
+// deleteExpired deletes a bounded number of the tasks that table lists before limitTime.
+func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, table byte, limitTime int64) (err error) {
+	upperBound := makeNumberKey(table, uint64(max(0, limitTime)))
+	// The cursor is beyond limitTime after a rewind of the ledger's time.
+	if e.cursors[table] == nil || bytes.Compare(e.cursors[table], upperBound) >= 0 {
+		e.cursors[table] = makeNumberKey(table)
 	}
-	upperBound := makeNumberKey(tableExpiry, uint64(max(0, limitTime)))
-	if bytes.Compare(e.cursor, upperBound) >= 0 {
-		return nil
-	}
-	lists, err := db.NewIter(&pebble.IterOptions{LowerBound: e.cursor, UpperBound: upperBound})
+	lists, err := db.NewIter(&pebble.IterOptions{LowerBound: e.cursors[table], UpperBound: upperBound})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lists.Close()) }()
 	rowLimit := len(rows.rows) + 4*e.newKeyCount + minimumExpiredKeys
 	for lists.First(); lists.Valid() && len(rows.rows) < rowLimit; lists.Next() {
-		e.cursor = bytes.Clone(lists.Key())
-		rows.delete(e.cursor)
-		if err := e.deleteListedKeys(db, rows, lists.Value(), int64(binary.BigEndian.Uint64(e.cursor[1:]))); err != nil {
-			return fmt.Errorf("expiry row %x: %w", e.cursor, err)
+		key := bytes.Clone(lists.Key())
+		e.cursors[table] = key
+		rows.delete(key)
+		if err := e.deleteListedKeys(db, rows, lists.Value(), expiryListKey{table, int64(binary.BigEndian.Uint64(key[1:]))}); err != nil {
+			return fmt.Errorf("expiry row %x: %w", key, err)
 		}
 	}
 	return nil
 }
 
-func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listTime int64) (err error) {
+func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listKey expiryListKey) (err error) {
 	prefixed, err := db.NewIter(nil)
 	if err != nil {
 		return err
@@ -123,7 +129,7 @@ func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []by
 			return protowire.ParseError(length)
 		}
 		keys = keys[length:]
-		if e.isPostponed(key, listTime) {
+		if e.isPostponed(key, listKey) {
 			continue
 		}
 		if bytes.HasPrefix(key, []byte{tableRequeues}) {

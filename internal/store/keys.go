@@ -16,7 +16,7 @@ const (
 	// The feed is first, so that no file of other tables spans the range that exciseFeed removes.
 	tableFeed          = 'W' // last sequence -> Batch
 	tableArtifacts     = 'a' // tenant, name -> object id
-	tableSpecs         = 'b' // task id -> a large Spec, which the task's other rows and the feed may omit; task id, inverted revision -> its Amendment
+	tableSpecs         = 'b' // task id -> a large Spec, which the task's other rows and the feed may omit; task id, revision -> the Amendment that held before it
 	tableCells         = 'c' // name -> Cell
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
 	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed
@@ -31,7 +31,8 @@ const (
 	tableSettings      = 's' // key -> Setting
 	tableAudit         = 't' // time, sequence -> AuditEntry
 	tableUsage         = 'u' // tenant -> Usage
-	tableExpiry        = 'x' // time, sequence, part -> the keys to delete one retention after time
+	tableExpiry        = 'x' // time, sequence, part -> the keys to delete once ledger.Cutoffs.Output has passed time
+	tableTaskExpiry    = 'y' // the same, for ledger.Cutoffs.Task
 )
 
 // The tables of tasks, in the order in which a task moves.

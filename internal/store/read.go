@@ -149,7 +149,7 @@ func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
 		if found, err := s.readRecord(makeNumberKey(table, id), task); err != nil {
 			return nil, err
 		} else if found {
-			return s.restoreSpec(task)
+			return s.completeTask(task)
 		}
 	}
 	if len(tables) == len(taskTables) {
@@ -158,13 +158,22 @@ func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
 	return nil, nil
 }
 
-// decodeTask returns nil if the task has expired since record was read.
+// decodeTask returns nil if the task has expired.
 func (s *Store) decodeTask(id uint64, record []byte) (*ledgerpb.Task, error) {
 	task := &ledgerpb.Task{}
 	if err := task.UnmarshalVT(record); err != nil {
 		return nil, s.reportCorruption(fmt.Errorf("task %d: %w", id, err))
 	}
-	return s.restoreSpec(task)
+	return s.completeTask(task)
+}
+
+// completeTask gives a stored task its spec. It returns nil if the task has expired, even if its rows still exist.
+func (s *Store) completeTask(task *ledgerpb.Task) (*ledgerpb.Task, error) {
+	task, err := s.restoreSpec(task)
+	if task == nil || s.cutoffs.Load().HasExpired(task) {
+		return nil, err
+	}
+	return task, err
 }
 
 func (s *Store) readProgress() (*storepb.Progress, error) {
@@ -188,7 +197,11 @@ func (s *Store) readRecord(key []byte, record proto.Message) (found bool, err er
 		return false, err
 	}
 	defer s.users.Done()
-	value, closer, err := s.db.Get(key)
+	return s.readRecordFrom(s.db, key, record)
+}
+
+func (s *Store) readRecordFrom(reader pebble.Reader, key []byte, record proto.Message) (found bool, err error) {
+	value, closer, err := reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {

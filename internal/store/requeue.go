@@ -23,6 +23,8 @@ func (w *writer) reopenTask(finished *ledgerpb.Task) {
 	for _, table := range finishedTables {
 		w.rows.delete(makeNumberKey(table, finished.Id))
 	}
+	// A release that did not replicate expiry may have deleted the task on this replica alone.
+	w.addRequestKey(finished)
 	w.usage.countTask(finished, -1)
 	w.expiry.postponeTask(&w.rows, finished.Id, math.MaxInt64)
 }
@@ -33,9 +35,10 @@ func (e *expiryTable) postponeTask(rows *rowBuffer, id uint64, time int64) {
 	rows.put(makeNumberKey(tableRequeues, id), binary.BigEndian.AppendUint64(nil, uint64(time)))
 }
 
-// isPostponed reports whether the list of listTime must keep the row with key, which ends with a task's id.
-func (e *expiryTable) isPostponed(key []byte, listTime int64) bool {
-	return len(e.postponedUntil) > 0 && listTime <= e.postponedUntil[parseLastNumber(key)]
+// isPostponed reports whether a list must keep the row with key, which ends with a task's id. The last list of a requeued task is in tableExpiry.
+func (e *expiryTable) isPostponed(key []byte, listKey expiryListKey) bool {
+	until, isRequeued := e.postponedUntil[parseLastNumber(key)]
+	return isRequeued && (listKey.table != tableExpiry || listKey.time <= until)
 }
 
 func (s *Store) loadPostponements() (map[uint64]int64, error) {

@@ -20,7 +20,7 @@ func TestRequeuedTaskExpiresOnlyAfterItsLastEnd(t *testing.T) {
 		advanceTime := func(duration int64) {
 			f.now += duration
 			for range 2 {
-				f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{TaskRetention: retention}})
+				f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{TaskRetention: retention, ObjectRetention: retention}})
 				f.waitUntilWritten()
 			}
 		}

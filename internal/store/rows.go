@@ -56,12 +56,16 @@ func (w *writer) prefetchChanges(changes []*ledger.Change) {
 	}
 }
 
+func (w *writer) addRequestKey(task *ledgerpb.Task) {
+	key := appendRequestKey(make([]byte, 0, usualKeyBytes), task)
+	w.rows.put(key, nil)
+	w.filter.add(key)
+	w.nextFilter.add(key)
+}
+
 func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64) {
 	if old == nil {
-		key := appendRequestKey(make([]byte, 0, usualKeyBytes), task)
-		w.rows.put(key, nil)
-		w.filter.add(key)
-		w.nextFilter.add(key)
+		w.addRequestKey(task)
 	} else if superseded := old.Decision; superseded.GetVersion() != task.Decision.GetVersion() {
 		w.rows.putRecord(makeNumberKey(tableDecisions, task.Id, superseded.GetVersion()), superseded)
 	}
@@ -104,6 +108,9 @@ func (w *writer) addOtherRecords(change *ledger.Change) {
 	}
 	for index, setting := range transaction.Settings {
 		w.rows.replaceRecord(makeNameKey(tableSettings, setting.Key), change.Settings[index].New)
+		if setting.Key == ledger.ExpiryKey {
+			w.expirySetting = setting
+		}
 	}
 	if transaction.Policy != nil {
 		w.policy = transaction.Policy

@@ -11,7 +11,8 @@ import (
 )
 
 // The records of a task may omit a large spec, which then has a row in tableSpecs.
-// That row has the last spec. Each amendment has a further row, from which an earlier record gets its values.
+// That row has the last spec. Each amendment has a further row with the values that it replaced, which the earlier records get.
+// Without such a row, as in a store of an earlier release, a record gets the last values.
 const (
 	// InlineFormatVersion is the version of a batch, and of a store, in which every task has its spec.
 	// A store keeps it until it gets a batch of FormatVersion, so that release 0.1.0 can install its snapshots.
@@ -31,7 +32,7 @@ func MayOmitSpecs(batch []byte) bool {
 // writeSpecs gives the large specs of commits their rows. It commits a batch of
 // its own, because the records of unflushed tasks are visible before the write's batch.
 func (s *Store) writeSpecs(w *writer, commits []Commit) error {
-	batch := w.db.NewBatch()
+	batch := w.db.NewIndexedBatch()
 	defer batch.Close()
 	for _, commit := range commits {
 		if !MayOmitSpecs(commit.Data) {
@@ -70,8 +71,7 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 		return err
 	}
 	if task.Spec.Original != nil {
-		encoded, err := ledger.GetAmendment(task.Spec).MarshalVT()
-		if err := errors.Join(err, batch.Set(makeAmendmentKey(task), encoded, nil)); err != nil {
+		if err := s.addAmendment(batch, task); err != nil {
 			return err
 		}
 	}
@@ -79,9 +79,18 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 	return errors.Join(err, batch.Set(key, encoded, nil))
 }
 
-// makeAmendmentKey inverts the task's revision, so that a scan from the key finds the last amendment up to that revision first.
-func makeAmendmentKey(task *ledgerpb.Task) []byte {
-	return makeNumberKey(tableSpecs, task.Id, ^task.Revision)
+// addAmendment saves the values of the stored spec, which the task's record is about to replace.
+func (s *Store) addAmendment(batch *pebble.Batch, task *ledgerpb.Task) error {
+	key, replaced := makeNumberKey(tableSpecs, task.Id, task.Revision), &ledgerpb.Spec{}
+	// After a crash, the log may repeat a record whose spec is already stored.
+	if isRepeated, err := s.readRecordFrom(batch, key, &ledgerpb.Amendment{}); isRepeated || err != nil {
+		return err
+	}
+	if found, err := s.readRecordFrom(batch, makeNumberKey(tableSpecs, task.Id), replaced); !found {
+		return err
+	}
+	encoded, err := ledger.GetAmendment(replaced).MarshalVT()
+	return errors.Join(err, batch.Set(key, encoded, nil))
 }
 
 // undoLaterAmendments gives the spec that restoreSpec has read the values that held in the task's revision.
@@ -89,13 +98,12 @@ func (s *Store) undoLaterAmendments(task *ledgerpb.Task) error {
 	if task.Spec.Original == nil {
 		return nil
 	}
-	amendment := task.Spec.Original
-	err := s.scanRows(makeNumberKey(tableSpecs, task.Id), makeAmendmentKey(task), func(key, value []byte) (bool, error) {
-		amendment = &ledgerpb.Amendment{}
-		return false, s.decodeRecord(key, value, amendment)
+	return s.scanRows(makeNumberKey(tableSpecs, task.Id), makeNumberKey(tableSpecs, task.Id, task.Revision+1), func(key, value []byte) (bool, error) {
+		replaced := &ledgerpb.Amendment{}
+		err := s.decodeRecord(key, value, replaced)
+		ledger.ApplyAmendment(task.Spec, replaced)
+		return false, err
 	})
-	ledger.ApplyAmendment(task.Spec, amendment)
-	return err
 }
 
 // restoreSpec reads the spec of task if its record omitted that. It returns nil if the task has expired meanwhile.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
@@ -74,5 +75,29 @@ func expectFeedDeadlines(f *fixture, expected []int64) {
 			}
 			sequence++
 		}
+	}
+}
+
+// An earlier release stored only the last spec of a task.
+func TestAmendedSpecWithoutAmendmentRowsKeepsItsValues(t *testing.T) {
+	config := Config{FS: vfs.NewMem()}
+	f := openFixture(t, config)
+	task := &ledgerpb.Task{Id: 1, Tenant: "a", RequestId: "task", Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: &ledgerpb.Spec{
+		Deadline: 1000, Exec: &umbrav1.ExecJob{Command: []string{strings.Repeat("x", ledger.MaxInlineSpecBytes)}},
+	}}
+	for range 3 {
+		task = ledger.CopyMessage(task)
+		if task.Revision++; task.Revision == 2 {
+			spec := ledger.ReviseSpec(task)
+			spec.Deadline, spec.Original = 2000, &ledgerpb.Amendment{Deadline: 1000}
+		}
+		f.commitOmittingSpec(task)
+	}
+	f.waitUntilWritten()
+	require.NoError(t, f.db.DeleteRange(makeNumberKey(tableSpecs, 1, 0), makeNumberKey(tableSpecs, 2), pebble.NoSync))
+	f.close()
+
+	if deadline := openFixture(t, config).state.Task(1).Spec.Deadline; deadline != 2000 {
+		t.Errorf("deadline = %d, expected the amended 2000", deadline)
 	}
 }

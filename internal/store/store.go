@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -104,6 +105,7 @@ type Store struct {
 	written      watermark
 	durableIndex atomic.Uint64
 	outcomes     Outcomes
+	cutoffs      atomic.Pointer[ledger.Cutoffs]
 	fullTenants  atomic.Pointer[map[string]bool]
 	// baseCompactionJob is the running compaction out of level 0, or 0.
 	baseCompactionJob atomic.Int64
@@ -185,7 +187,24 @@ func (s *Store) openDatabase() error {
 	if s.db, err = pebble.Open(directory, s.options); err != nil {
 		return errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
 	}
+	if err := checkSequenceNumbers(s.db); err != nil {
+		return errors.Join(err, s.closeDatabase())
+	}
 	return nil
+}
+
+// checkSequenceNumbers detects a MANIFEST that has lost its last sequence number, since Pebble takes a damaged
+// record for the end of that file. The rows of the tables would be invisible at first, and shadow newer ones later.
+func checkSequenceNumbers(db *pebble.DB) error {
+	levels, err := db.SSTables()
+	snapshot := db.NewSnapshot()
+	nextNumber := db.Metrics().Snapshots.EarliestSeqNum
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			err = fmt.Errorf("%w: table %s has sequence number %d, and the MANIFEST ends before %d", ErrCorrupt, table.FileNum, table.LargestSeqNum, nextNumber)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 // closeDatabase does nothing if a failed installation has closed it already.

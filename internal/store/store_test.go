@@ -224,7 +224,7 @@ func TestExpiryRowsAreBounded(t *testing.T) {
 func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	const retention = 60_000
 	f := openFixture(t, Config{})
-	f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{TaskRetention: retention}})
+	f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{TaskRetention: retention, ObjectRetention: retention}})
 	f.putTask("a", "reused", pending)
 	f.putTask("a", "reused", succeeded)
 	f.commit(&ledgerpb.Transaction{Tasks: []*ledgerpb.Task{{
@@ -249,7 +249,7 @@ func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	}
 	f.now += retention
 	f.commit(&ledgerpb.Transaction{})
-	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableShortTasks: 0, tableFinishedTasks: 0, tableExpiry: 0} {
+	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableShortTasks: 0, tableFinishedTasks: 0, tableExpiry: 0, tableTaskExpiry: 0} {
 		if count := f.countRows(table); count != expected {
 			t.Errorf("table %c has %d rows, expected %d", table, count, expected)
 		}

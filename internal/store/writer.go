@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -35,11 +37,12 @@ type writer struct {
 	outcomes                    *Outcomes
 	feed, liveTasks, shortTasks tableTail
 
-	progress *storepb.Progress
-	policy   *ledgerpb.Policy
-	usage    usageTable
-	expiry   expiryTable
-	history  historyLimiter
+	progress      *storepb.Progress
+	policy        *ledgerpb.Policy
+	expirySetting *ledgerpb.Setting
+	usage         usageTable
+	expiry        expiryTable
+	history       historyLimiter
 	// liveSpecIDs holds unfinished tasks that are known to have a row in tableSpecs.
 	liveSpecIDs map[uint64]bool
 
@@ -183,9 +186,11 @@ func (s *Store) writePending() error {
 func (s *Store) resetWriter() error {
 	w := &writer{
 		db: s.db, unflushed: &s.unflushed, outcomes: &s.outcomes, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
-		feed:       tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
-		liveTasks:  tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
-		shortTasks: tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
+		expirySetting: &ledgerpb.Setting{},
+		expiry:        expiryTable{cursors: map[byte][]byte{}},
+		feed:          tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
+		liveTasks:     tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
+		shortTasks:    tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
 	}
 	var err error
 	if w.progress, err = s.readProgress(); err != nil {
@@ -194,6 +199,10 @@ func (s *Store) resetWriter() error {
 	if _, err := s.readRecord(makeNumberKey(tablePolicy), w.policy); err != nil {
 		return err
 	}
+	if _, err := s.readRecord(makeNameKey(tableSettings, ledger.ExpiryKey), w.expirySetting); err != nil {
+		return err
+	}
+	s.cutoffs.Store(new(w.computeCutoffs()))
 	if w.usage, err = s.loadUsage(); err != nil {
 		return err
 	}
@@ -214,6 +223,10 @@ func (s *Store) resetWriter() error {
 	s.written.set(w.progress.Sequence)
 	s.appended.set(w.progress.Sequence)
 	return nil
+}
+
+func (w *writer) computeCutoffs() ledger.Cutoffs {
+	return ledger.Retention{Policy: w.policy, Expiry: ledger.DecodeExpiry(w.expirySetting), Time: w.progress.Time}.ComputeCutoffs()
 }
 
 // selectFlushedTaskID returns the floor for a write of commits. A task must have
@@ -254,9 +267,12 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 		return err
 	}
 	w.trimFeed()
-	// A shorter retention applies from the next write on, whose flushedTaskID allows for it.
-	expiryTime := w.progress.Time - max(oldRetention, getRetention(w.policy))
-	if err := w.expiry.deleteExpired(w.db, &w.rows, expiryTime); err != nil {
+	// A task that was created after flushedTime may have no row to delete yet.
+	cutoffs, flushedTime := w.computeCutoffs(), w.progress.Time-min(maxUnflushedTaskAge, oldRetention)
+	if err := errors.Join(
+		w.expiry.deleteExpired(w.db, &w.rows, tableExpiry, min(cutoffs.Output, flushedTime)),
+		w.expiry.deleteExpired(w.db, &w.rows, tableTaskExpiry, min(cutoffs.Task, flushedTime)),
+	); err != nil {
 		return err
 	}
 	w.expiry.addRows(&w.rows, w.progress.Sequence)
@@ -271,5 +287,6 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 		return err
 	}
 	w.unflushed.raiseFloor(flushedTaskID)
+	s.cutoffs.Store(&cutoffs)
 	return nil
 }
