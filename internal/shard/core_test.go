@@ -91,7 +91,7 @@ func TestFollowerChecksEachBatch(t *testing.T) {
 	}{
 		"valid":             {data: makeBatch(BatchFormatVersion, 1, &ledgerpb.Transaction{Sequence: 1}), expectedSequence: 1},
 		"another term":      {data: makeBatch(BatchFormatVersion, 7, &ledgerpb.Transaction{Sequence: 1})},
-		"wrong predecessor": {data: makeBatch(BatchFormatVersion, 1, &ledgerpb.Transaction{Sequence: 2}), expectedErr: ledger.ErrSequence},
+		"wrong predecessor": {data: makeBatch(BatchFormatVersion, 1, &ledgerpb.Transaction{Sequence: 2}), expectedErr: ledger.ErrOutOfOrder},
 		"newer format":      {data: makeBatch(BatchFormatVersion+1, 1, &ledgerpb.Transaction{Sequence: 1}), expectedErr: store.ErrUnsupportedFormat},
 		"broken invariant":  {data: makeBatch(BatchFormatVersion, 1, &ledgerpb.Transaction{Sequence: 1, Cells: []*ledgerpb.Cell{{}}}), expectedErr: ledger.ErrMalformed},
 	} {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,8 @@ func TestManifestWithoutItsLastSequenceNumberIsDamage(t *testing.T) {
 	openFixture(t, config).close()
 	path := slices.Max(require.Value(filepath.Glob(filepath.Join(config.Directory, "MANIFEST-*"))))
 	content := require.Value(os.ReadFile(path))
-	content[len(content)-1] ^= 0xff
+	// A record begins with a checksum of 4 bytes, a length of 2 and a type of 1.
+	content[7+binary.LittleEndian.Uint16(content[4:])] ^= 0xff
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 
 	openFixture(t, config)

@@ -30,7 +30,7 @@ type Committer struct {
 
 	// Audit and CallRecord belong to the command in progress, until its first transaction takes them.
 	Audit      *ledgerpb.AuditRecord
-	CallRecord *ledgerpb.Setting
+	CallRecord []*ledgerpb.Setting
 
 	state    *ledger.State
 	complete func(*ledgerpb.Transaction)
@@ -59,7 +59,7 @@ func (c *Committer) Commit(transaction *ledgerpb.Transaction) error {
 	transaction.Audit, c.Audit = c.Audit, nil
 	transaction.ChecksOccupancy = true
 	if c.CallRecord != nil {
-		transaction.Settings = append(transaction.Settings, c.CallRecord)
+		transaction.Settings = append(transaction.Settings, c.CallRecord...)
 		c.CallRecord = nil
 	}
 	c.cost += RecordCost * int64(1+len(transaction.Tasks)+len(transaction.Cells))

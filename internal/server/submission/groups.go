@@ -172,14 +172,19 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 
 // ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.
 func (r *Router) ExtendPointers(ctx context.Context, task *ledgerpb.Task, deadline int64) error {
-	_, err := r.extendPointer(ctx, &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, deadline, nil)
+	return r.extendTaskPointers(ctx, task, deadline, nil)
+}
+
+// extendTaskPointers is extendPointer for task and for its group.
+func (r *Router) extendTaskPointers(ctx context.Context, task *ledgerpb.Task, deadline int64, owner *uint32) error {
+	_, err := r.extendPointer(ctx, &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, deadline, owner)
 	if group := task.Spec.Pipeline.GetGroup(); group != "" && err == nil {
-		_, err = r.extendPointer(ctx, MakeGroupKey(task.Tenant, group), deadline, nil)
+		_, err = r.extendPointer(ctx, MakeGroupKey(task.Tenant, group), deadline, owner)
 	}
 	return err
 }
 
-// extendPointer returns the pointer of key once that covers deadline. If there is none, it creates one to owner, or returns nil if that is nil.
+// extendPointer returns the pointer of key once that covers deadline. If there is none, it creates one to owner, or returns nil if that is nil or the home has the task.
 func (r *Router) extendPointer(ctx context.Context, key *ledgerpb.TaskKey, deadline int64, owner *uint32) (*ledgerpb.Task, error) {
 	for {
 		// The version may be older than the table that selects the home, but not newer.
@@ -188,7 +193,7 @@ func (r *Router) extendPointer(ctx context.Context, key *ledgerpb.TaskKey, deadl
 		}
 		result, home, err := r.queryHome(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 		switch {
-		case err != nil || !hasPointer(result) && owner == nil:
+		case err != nil || !hasPointer(result) && (owner == nil || len(result.Tasks) > 0):
 			return nil, err
 		case hasPointer(result) && ledger.CoversDeadline(result.Tasks[0], deadline):
 			return result.Tasks[0], nil
