@@ -42,6 +42,7 @@ type Status struct {
 	RecoveryState RecoveryState
 	// Removed reports whether the newest known membership excludes this replica.
 	Removed      bool
+	DiskHealthy  bool
 	FirstIndex   uint64
 	CommitIndex  uint64
 	LastIndex    uint64
@@ -73,6 +74,7 @@ func (n *Node) Status() Status {
 		Ready:         n.acceptsProposals(),
 		RecoveryState: n.recovery.state,
 		Removed:       n.isRemoved(),
+		DiskHealthy:   n.isDiskHealthy(),
 		FirstIndex:    n.storage.base.Index + 1,
 		CommitIndex:   n.state.Commit,
 		LastIndex:     n.last.Index,

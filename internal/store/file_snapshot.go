@@ -52,8 +52,16 @@ func (s *Store) OpenFileSnapshot() (raftlog.Snapshot, error) {
 	}
 	s.outgoingCount++
 	directory := s.config.FS.PathJoin(s.config.Directory, outgoingDirectory, strconv.Itoa(s.outgoingCount))
-	if err := s.db.Checkpoint(directory); err != nil {
-		return nil, err
+	err := s.db.Checkpoint(directory)
+	if err == nil {
+		// The open database does not read its MANIFEST or its OPTIONS again.
+		_, err = s.readStagedProgress(directory)
+	}
+	if isDamage(err) {
+		err = s.reportCorruption(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.config.FS.RemoveAll(directory))
 	}
 	return &fileSnapshot{store: s, directory: directory, position: getPosition(s.writer.progress)}, nil
 }

@@ -117,7 +117,7 @@ func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	defer func() { err = errors.Join(err, s.checkReadError(iterator.Close())) }()
 	var prefix []byte
 	for _, index := range candidates {
 		prefix = appendRequestPrefix(prefix[:0], keys[index].Tenant, keys[index].RequestID)
@@ -205,7 +205,7 @@ func (s *Store) readRecordFrom(reader pebble.Reader, key []byte, record proto.Me
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
-		return false, err
+		return false, s.checkReadError(err)
 	}
 	defer closer.Close()
 	err = s.decodeRecord(key, value, record)
@@ -244,7 +244,7 @@ func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bo
 			break
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	return errors.Join(err, s.checkReadError(iterator.Close()))
 }
 
 // scanRecords visits every record of a table.

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -346,6 +347,18 @@ func (s *Store) reportBackgroundError(err error) {
 	case <-time.After(backgroundRetryDelay):
 	case <-s.stopped:
 	}
+}
+
+// checkReadError stops the store if err, which a read of Pebble returned, is a fault of the disk that Pebble does not report as corruption.
+func (s *Store) checkReadError(err error) error {
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return s.reportCorruption(fmt.Errorf("a table is truncated: %w", err))
+	case errors.Is(err, syscall.EIO):
+		// This may pass, so the store is not set aside. Its replica restarts, and so gives up its leadership.
+		s.stop(err)
+	}
+	return err
 }
 
 // reportCorruption stops the store and marks it as damaged.

@@ -169,7 +169,7 @@ func (s *Store) readSnapshot(bounds []*pebble.IterOptions, read func([]*pebble.I
 	var iterators []*pebble.Iterator
 	defer func() {
 		for _, iterator := range iterators {
-			err = errors.Join(err, iterator.Close())
+			err = errors.Join(err, s.checkReadError(iterator.Close()))
 		}
 		err = errors.Join(err, snapshot.Close())
 	}()
