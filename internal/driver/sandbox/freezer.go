@@ -20,15 +20,17 @@ const unprovenVforkDelay = time.Second
 
 // freezer stops the job's threads by tracing them. A job can end a SIGSTOP, with
 // a timer that sends SIGCONT, but only the tracer can end a ptrace stop. Threads
-// are traced only while they are frozen, so a job at full power pays nothing.
+// are traced only while they are frozen or complete a call that this has
+// interrupted, so a job at full power pays nothing.
 //
 // The kernel ties a tracee to one thread, so every method must run on the same one.
 type freezer struct {
 	isFrozen bool
 	// isQuiescent is set once no thread of the frozen job can run.
 	isQuiescent bool
-	// pendingSignals holds each thread that has reported its stop, with the signal that it was about to handle, or 0.
-	pendingSignals    map[int]unix.Signal
+	// stops holds each thread that has reported its stop.
+	stops             map[int]threadStop
+	continuations     continuations
 	untracedScanCount int
 	// vforkSeenAt holds when each thread was first found asleep in vfork.
 	vforkSeenAt map[int]time.Time
@@ -42,7 +44,7 @@ func (f *freezer) freeze() error {
 	if !f.isFrozen {
 		// Listing the threads of very many processes is slow until they leave the CPUs.
 		for _, id := range listJobProcessIDs() {
-			interruptThread(id)
+			f.interruptThread(id)
 		}
 	}
 	threadIDs := listJobThreads()
@@ -69,22 +71,21 @@ func (f *freezer) getStatus() (isRequested, isQuiescent bool) { return f.isFroze
 
 // thaw resumes the stopped threads. recordStop resumes those that have yet to stop.
 func (f *freezer) thaw() {
-	for threadID, signal := range f.pendingSignals {
-		_ = callPtrace(unix.PTRACE_DETACH, threadID, uintptr(signal)) // fails only if the thread was killed
+	if f.continuations == nil {
+		f.continuations = continuations{}
 	}
-	*f = freezer{}
+	for threadID, stop := range f.stops {
+		f.continuations.resumeThread(threadID, stop)
+	}
+	*f = freezer{continuations: f.continuations}
 }
 
 // recordStop takes the wait status of a traced thread that has stopped.
 func (f *freezer) recordStop(threadID int, status unix.WaitStatus) {
-	var signal unix.Signal
-	if ptraceEvent := status >> 16; ptraceEvent == 0 {
-		signal = status.StopSignal()
+	if f.stops == nil {
+		f.stops = map[int]threadStop{}
 	}
-	if f.pendingSignals == nil {
-		f.pendingSignals = map[int]unix.Signal{}
-	}
-	f.pendingSignals[threadID] = signal
+	f.stops[threadID] = f.continuations.recordStop(threadID, status)
 	if !f.isFrozen {
 		f.thaw()
 	}
@@ -96,7 +97,7 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if _, err := unix.PtraceGetEventMsg(threadID); err == nil { // succeeds only in a ptrace stop
 		return true, true
 	}
-	isNew, isTraced := interruptThread(threadID)
+	isNew, isTraced := f.interruptThread(threadID)
 	if isNew {
 		return false, false
 	}
@@ -108,10 +109,13 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 }
 
 // interruptThread makes a thread stop, and reports whether this call has begun to trace it, and whether it is traced.
-func interruptThread(threadID int) (isNew, isTraced bool) {
+func (f *freezer) interruptThread(threadID int) (isNew, isTraced bool) {
 	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
-	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
+	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACESYSGOOD
 	isNew = callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
+	if isNew {
+		delete(f.continuations, threadID) // The thread that had this ID has ended, by an exit or by the exec of another.
+	}
 	return isNew, unix.PtraceInterrupt(threadID) == nil
 }
 

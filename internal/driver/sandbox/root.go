@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 )
 
@@ -117,9 +119,7 @@ func populateRoot(spec Spec) error {
 		os.Mkdir("umbra", 0o755),
 		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
 		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
-		// An inode takes about 1 KiB of kernel memory.
-		mountFileSystem("tmpfs", "."+temporaryDirectory, fmt.Sprintf("mode=1777,size=%d,nr_inodes=%d", temporaryBytes, 16+temporaryBytes/4096)),
-		os.Symlink(temporaryDirectory, "dev/shm"),
+		mountScratchDirectories(temporaryBytes),
 		os.Symlink("/proc/self/fd", "dev/fd"),
 		os.Symlink("/proc/self/fd/0", "dev/stdin"),
 		os.Symlink("/proc/self/fd/1", "dev/stdout"),
@@ -129,4 +129,22 @@ func populateRoot(spec Spec) error {
 		os.WriteFile("etc/group", fmt.Appendf(nil, "job:x:%d:\n", jobID), 0o644),
 		os.WriteFile("etc/hosts", []byte("127.0.0.1 localhost umbra\n"), 0o644),
 	)
+}
+
+// mountScratchDirectories mounts /tmp and /dev/shm below the current directory. They are
+// two directories of one tmpfs, so that one limit and one measurement cover both.
+func mountScratchDirectories(sizeBytes int64) error {
+	const top = "." + temporaryDirectory
+	// An inode takes about 1 KiB of kernel memory.
+	if err := mountFileSystem("tmpfs", top, fmt.Sprintf("size=%d,nr_inodes=%d", sizeBytes, 16+sizeBytes/4096)); err != nil {
+		return err
+	}
+	for _, target := range []string{"dev/shm", top} { // The last mount hides the root of the tmpfs.
+		source := filepath.Join(top, filepath.Base(target))
+		if err := errors.Join(os.Mkdir(source, 0), os.Chmod(source, fs.ModeSticky|fs.ModePerm), os.MkdirAll(target, 0o755),
+			os.NewSyscallError("mount", unix.Mount(source, target, "", unix.MS_BIND, ""))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

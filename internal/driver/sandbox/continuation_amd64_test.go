@@ -1,0 +1,94 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+// blockingPrelude defines check_call, which runs call until it blocks, and unblock once the test has created the file "go".
+const blockingPrelude = `
+import fcntl, select, signal
+FUTEX = "202"
+DATA = bytes(range(251)) * 20000
+reader, writer = os.pipe()
+left, right = socket.socketpair()
+def read_data(descriptor): assert open(descriptor, "rb").read(len(DATA)) == DATA
+def wait_until_blocked():
+    while open(f"/proc/{os.getpid()}/stat").read().split()[2] != "S" or open(f"/proc/{os.getpid()}/syscall").read().split()[0] in (FUTEX, "running"): time.sleep(0.001)
+def check_call(call, expected, unblock):
+    def run_peer():
+        wait_until_blocked()
+        print("blocked")
+        while not os.path.exists("go"): time.sleep(0.001)
+        unblock()
+    threading.excepthook = lambda arguments: (print(arguments), os._exit(1))
+    peer = threading.Thread(target=run_peer, daemon=True)
+    peer.start()
+    actual = call()
+    assert actual == expected, f"the call returned {actual!r:.50}"
+    peer.join()
+`
+
+func TestPauseDoesNotShortenABlockedCall(t *testing.T) {
+	for name, source := range map[string]string{
+		"write":   `check_call(lambda: os.write(writer, DATA), len(DATA), lambda: read_data(reader))`,
+		"writev":  `check_call(lambda: os.writev(writer, [DATA[:9], DATA[9:MIB], b"", DATA[MIB:]]), len(DATA), lambda: read_data(reader))`,
+		"send":    `check_call(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
+		"sendmsg": `check_call(lambda: left.sendmsg([DATA[:MIB], DATA[MIB:]]), len(DATA), lambda: read_data(right.detach()))`,
+		"sendfile": `source = os.memfd_create("source"); os.write(source, DATA)
+check_call(lambda: os.sendfile(left.fileno(), source, 0, 2 * len(DATA)), len(DATA), lambda: read_data(right.detach()))`,
+		"recv with MSG_WAITALL": `left.send(DATA[:9])
+check_call(lambda: right.recv(len(DATA), socket.MSG_WAITALL), DATA, lambda: left.sendall(DATA[9:]))`,
+		"epoll_wait without a timeout": `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
+check_call(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, -1), 1, lambda: os.write(writer, b"x"))`,
+		"write and an ignored signal": `
+check_call(lambda: os.write(writer, DATA), len(DATA), lambda: (signal.pthread_kill(threading.main_thread().ident, signal.SIGCHLD), read_data(reader)))`,
+		"write that a handled signal ends": `signal.signal(signal.SIGUSR1, lambda *_: None)
+check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ), lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))`,
+		"write that its reader ends": `check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ), lambda: os.close(reader))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startProgram(t, blockingPrelude+source, 1<<30, 1<<20)
+			require.WaitUntil(t, "the call blocks", func() bool { return strings.Contains(p.readOutput(), "blocked") || p.HasFailed() })
+			for range 3 {
+				p.pauseAndResume()
+			}
+			require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
+			p.requireSuccess()
+		})
+	}
+}
+
+// pauseAndResume leaves the job time to run afterwards. The supervisor may merge a pause into one that directly precedes it.
+func (p testProgram) pauseAndResume() {
+	p.pause()
+	p.Resume()
+	time.Sleep(time.Millisecond)
+}
+
+func TestPausesDoNotChangeTheDataOfABusyJob(t *testing.T) {
+	p := startProgram(t, blockingPrelude+`
+def read_all():
+    with open(reader, "rb") as file:
+        for _ in range(10): assert file.read(len(DATA)) == DATA
+if os.fork() == 0:
+    read_all()
+    os._exit(0)
+os.close(reader)
+zeros = os.open("/dev/zero", os.O_RDONLY)
+for _ in range(10):
+    assert len(os.read(zeros, 16 * MIB)) == 16 * MIB
+    assert len(os.getrandom(4 * MIB)) == 4 * MIB
+    assert os.write(writer, DATA) == len(DATA)
+assert os.wait()[1] == 0`, 1<<30, 1<<20)
+	for hasEnded := false; !hasEnded; _, hasEnded = p.GetUsage() {
+		p.pauseAndResume()
+	}
+	p.requireSuccess()
+}

@@ -1,0 +1,15 @@
+//go:build !amd64
+
+package sandbox
+
+import "golang.org/x/sys/unix"
+
+// decodeCall finds no call: before it stops a thread, the kernel of arm64 forgets the call's number and overwrites its first argument.
+// The other two functions are therefore never called.
+func decodeCall(*unix.PtraceRegs) (call systemCall, result int64, isReturning bool) {
+	return systemCall{}, 0, false
+}
+
+func setCallResult(*unix.PtraceRegs, int64) {}
+
+func injectCall(*unix.PtraceRegs, systemCall) {}
