@@ -39,6 +39,7 @@ func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 		spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", test.command}}, Inputs: []*ledgerpb.Input{{Path: "program"}}}
 		job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
 		require.NoError(t, os.WriteFile(filepath.Join(job.InputDirectory, "program"), []byte(test.program), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(job.StateDirectory, "step"), nil, 0o644))
 
 		points, err := loadConsistentPoints(job)
 

@@ -462,7 +462,7 @@ func TestOutputsAreStagedOnceAndNeverReplaced(t *testing.T) {
 }
 
 func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
-	for mode, expected := range map[string]string{"": "true false []", "explicit": "false false []", "automatic": "true true [later]"} {
+	for mode, expected := range map[string]string{"": "false false []", "explicit": "false false []", "automatic": "true true [later]"} {
 		j := startScript(t, `until test -e proceed; do sleep 0.01; done; umbra checkpoint; echo | umbra stage later; echo x > staged; sleep 600`,
 			func(spec *ledgerpb.Spec) { spec.Exec.Env[ledger.CheckpointModeVariable] = mode })
 		j.pause()

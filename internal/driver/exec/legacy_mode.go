@@ -17,20 +17,20 @@ import (
 
 // This file applies only to the tasks that 0.1.0 accepted without a declared
 // checkpoint mode. That release inferred the mode at each start and stored it
-// nowhere, so such a task keeps its mode only if the inference is repeated.
+// nowhere, so only repeating the inference tells how it saved such a task's state.
 
 const (
 	// maxProgramBytes bounds the part of one input that is searched.
 	maxProgramBytes = 32 << 20
-	// explicitMarkerName, in the result directory, tells later instances that the job has called.
+	// explicitMarkerName, in the result directory, tells later instances that the job has chosen its state.
 	explicitMarkerName = "explicit-checkpoints"
 
 	restartNotice = "umbra: the job had resumed from a state that it did not checkpoint, so it starts again from an empty one\n"
 )
 
-// inferLegacyMode makes a job explicit if it has called before or names the job socket.
-// Any other is automatic until its first call. If it has resumed by then, that
-// call shows that the state was not one of its choosing, and it starts again.
+// inferLegacyMode makes a job explicit if it starts without a state, has called before or names the job socket.
+// Any other resumes from a state that was saved at an arbitrary instant, and is automatic until its first
+// call. That shows that the state was not one of its choosing, and it starts again.
 func (p *consistentPoints) inferLegacyMode(job driver.Job) error {
 	markerPath := filepath.Join(job.ResultDirectory, explicitMarkerName)
 	if _, err := os.Stat(markerPath); err == nil || namesJobSocket(job) {
@@ -39,7 +39,10 @@ func (p *consistentPoints) inferLegacyMode(job driver.Job) error {
 	}
 	entries, err := os.ReadDir(job.StateDirectory)
 	p.legacyMarkerPath, p.hasImplicitState = markerPath, len(entries) > 0
-	return err
+	if err != nil || p.hasImplicitState {
+		return err
+	}
+	return p.recordLegacyCall()
 }
 
 // recordLegacyCall makes a job explicit that was only inferred to be automatic.
