@@ -57,12 +57,17 @@ func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
 	return max(margin, min(contendedStartMargin, task.Spec.Duration/contendedStartDivisor, computeInitialSlack(task)/2))
 }
 
+// computeContinuationWork returns the work that a profile from now on must grant to cover a started task.
+// What it grants while the job is still staged does none of the job's work.
+func computeContinuationWork(now int64, task *ledgerpb.Task) int64 {
+	return lifecycle.ComputeRemainingWork(now, task) + task.Spec.Power*max(0, task.WorkTime-max(now, task.Spec.EarliestStart))
+}
+
 // newContinuationDemand returns the demand of a started task on its own cell.
 // Near the deadline, its padding gives way.
 func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
-	// What the profile grants while the job is still staged does none of its work.
-	work := lifecycle.ComputeRemainingWork(now, task) + spec.Power*max(0, task.WorkTime-max(now, spec.EarliestStart))
+	work := computeContinuationWork(now, task)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
 	padding := lifecycle.ProfilePadding + p.margins.getExtraPadding(spec)
 	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && lifecycle.ComputeUncoveredWork(task) > 0 {

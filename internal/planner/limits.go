@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,8 @@ const (
 	stalenessGrace = 5_000
 	// maxObservationAge is how long before its commit a publication is assumed to have been measured.
 	maxObservationAge = 1_000
+	// limitPromiseTime is how long reservations may exceed a published limit.
+	limitPromiseTime = 5_000
 )
 
 // fallbackPercent of the rated limits, which is what an eclipse leaves, binds a cell with stale telemetry.
@@ -45,13 +48,16 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 // publishTelemetry commits each publication, together with the shedding that it
 // forces, in a transaction of its own. It drops those that are not the cell's newest.
 func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
-	result := &ledgerpb.Result{}
+	result, hasNewCells := &ledgerpb.Result{}, false
 	for _, publication := range command.Publications {
 		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
 		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
 			record = lifecycle.CopyCell(cell.Record)
 		} else if p.state.Setting(ledger.GetRetiredCellKey(publication.Cell)) != nil {
+			continue
+		} else if command.SkipsNewCells {
+			hasNewCells = true
 			continue
 		}
 		if record.Platform != publication.Platform {
@@ -73,12 +79,13 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 		}
 	}
+	result.HasNewCells = hasNewCells
 	return result
 }
 
-// advanceObservation returns a publication's telemetry as of now. If a step
+// advanceObservation returns a publication's telemetry as of now. If a rise
 // that the ledger already expected has begun while the publication was in
-// transit, the observation precedes that step and is no evidence against it.
+// transit, the observation precedes that rise and is no evidence against it.
 func advanceObservation(now int64, telemetry *ledgerpb.Telemetry, forecast, previous []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
 	if len(forecast) == 0 || len(previous) == 0 {
 		return telemetry
@@ -89,8 +96,14 @@ func advanceObservation(now int64, telemetry *ledgerpb.Telemetry, forecast, prev
 		return telemetry
 	}
 	telemetry = proto.CloneOf(telemetry)
-	telemetry.AssumedPower = max(0, min(step.Power, expected.Power)-telemetry.PowerLimit)
-	telemetry.AssumedHeat = max(0, min(step.Heat, expected.Heat)-telemetry.HeatLimit)
+	// An observation below the limit before the step is a cut, whenever it was made.
+	before := previous[expectedIndex-1]
+	if telemetry.PowerLimit >= before.Power {
+		telemetry.AssumedPower = max(0, min(step.Power, expected.Power)-telemetry.PowerLimit)
+	}
+	if telemetry.HeatLimit >= before.Heat {
+		telemetry.AssumedHeat = max(0, min(step.Heat, expected.Heat)-telemetry.HeatLimit)
+	}
 	telemetry.PowerLimit += telemetry.AssumedPower
 	telemetry.HeatLimit += telemetry.AssumedHeat
 	return telemetry
@@ -103,9 +116,28 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 	if len(forecast) > 0 && forecast[0].Start <= now {
 		index := findLimitIndex(forecast, now)
 		present.Power, present.Heat = min(present.Power, forecast[index].Power), min(present.Heat, forecast[index].Heat)
-		forecast = forecast[index+1:]
+		forecast = capContradictedSteps(present, forecast[index:])
 	}
 	return append([]*ledgerpb.LimitStep{present}, forecast...)
+}
+
+// capContradictedSteps returns the steps after forecast[0], which has begun. A resource whose present limit is
+// below that step stays at most at that limit, until the forecast rises at least limitPromiseTime from now.
+func capContradictedSteps(present *ledgerpb.LimitStep, forecast []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
+	steps := slices.Clone(forecast[1:])
+	isPowerCut, isHeatCut := present.Power < forecast[0].Power, present.Heat < forecast[0].Heat
+	for index := 0; index < len(steps) && (isPowerCut || isHeatCut); index++ {
+		previous, step := forecast[index], proto.CloneOf(steps[index])
+		isImminent := step.Start < present.Start+limitPromiseTime
+		if isPowerCut = isPowerCut && (isImminent || step.Power <= previous.Power); isPowerCut {
+			step.Power = min(step.Power, present.Power)
+		}
+		if isHeatCut = isHeatCut && (isImminent || step.Heat <= previous.Heat); isHeatCut {
+			step.Heat = min(step.Heat, present.Heat)
+		}
+		steps[index] = step
+	}
+	return steps
 }
 
 // appendLimit appends a step to limits unless it repeats the last one.
@@ -128,7 +160,17 @@ func getValidity(cell *ledgerpb.Cell) int64 {
 
 // findStalenessTime returns when the cell falls back to conservative limits, or Never.
 func (p *Planner) findStalenessTime(cell *cellEntry) int64 {
-	return max(cell.validUntil, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
+	return p.addPublisherGrace(cell, cell.validUntil, stalenessGrace)
+}
+
+// addPublisherGrace postpones dueAt, which may be Never, until grace after the last election or reconnection of cell.
+// However many of those happen, they postpone it by at most grace, unless an outage has already exceeded that.
+func (p *Planner) addPublisherGrace(cell *cellEntry, dueAt, grace int64) int64 {
+	reachableSince := max(p.leaderSince, cell.connectedAt)
+	if reachableSince-grace-maxObservationAge < dueAt {
+		reachableSince = min(reachableSince, dueAt)
+	}
+	return max(dueAt, reachableSince+grace)
 }
 
 // fallBackToSafeLimits caps the limits of a cell with stale telemetry at their
@@ -224,7 +266,7 @@ func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {
 	if cell.unobservedRiseAt == Never {
 		return Never
 	}
-	return max(cell.unobservedRiseAt+riseTimeout, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
+	return p.addPublisherGrace(cell, cell.unobservedRiseAt+riseTimeout, riseTimeout)
 }
 
 // withdrawRises removes every rise from the limits of a cell that has not observed one in time.

@@ -50,7 +50,7 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
 		// The last extension has ended as planned, so this one needs only the usual padding.
-		demand.Work = min(demand.Work, lifecycle.ComputeRemainingWork(now, task)+spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(spec)))
+		demand.Work = min(demand.Work, computeContinuationWork(now, task)+spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(spec)))
 		if profile, found := p.fitProfile(now, task, cell, &demand); found {
 			lifecycle.ReplaceProfile(now, task, profile)
 			lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})

@@ -198,7 +198,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 // startInstance issues an epoch to task, a new record with a reservation on cell.
 func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry) {
 	start := max(now, task.Reservation[0].Start)
-	task.WorkTime = start + p.replicas.EstimateStagingTime(task, cell.Cell)
+	task.WorkTime = start + min(p.replicas.EstimateStagingTime(task, cell.Cell), max(0, task.Spec.Deadline-start))
 	task.Status = ledgerpb.Status_STATUS_STARTED
 	task.Epoch = p.state.GetNextEpoch(task)
 	if task.StartedAt == 0 {

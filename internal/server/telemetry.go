@@ -52,7 +52,7 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 	if err == nil {
 		_, err = s.publishToKnownPlatforms(ctx, current, unassigned)
 	}
-	return &umbrav1.PublishTelemetryResponse{}, cmp.Or(knownErr, err)
+	return &umbrav1.PublishTelemetryResponse{}, selectPublicationError(knownErr, err)
 }
 
 // getPublisherName returns the name to which the caller's cells are bound. A new token or certificate with the same name keeps them.
@@ -76,15 +76,61 @@ func (s *telemetryService) publishToKnownPlatforms(ctx context.Context, current 
 			unknown = append(unknown, publication)
 		}
 	}
-	return unknown, shardclient.ForEachShard(current.ShardCount, func(shard uint32) error {
-		var commands []*ledgerpb.Command
-		for chunk := range slices.Chunk(byShard[shard], publicationsPerCommand) {
-			commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: chunk}}})
+	errs := make([]error, current.ShardCount)
+	_ = shardclient.ForEachShard(current.ShardCount, func(shard uint32) error { // errs holds the errors.
+		errs[shard] = s.publishToShard(ctx, current, shard, byShard[shard])
+		if status.Code(errs[shard]) == codes.PermissionDenied {
+			s.publisherWarnings.Do(func() { s.logger.Warn("publication refused", "error", errs[shard]) })
 		}
-		err := s.shards.ExecuteAll(ctx, shard, commands)
-		if status.Code(err) == codes.PermissionDenied {
-			s.publisherWarnings.Do(func() { s.logger.Warn("publication refused", "error", err) })
+		return nil
+	})
+	return unknown, selectPublicationError(errs...)
+}
+
+// publishToShard commits the publications of the cells that owner has. It then creates
+// the others, unless another shard refuses one as its own cell on another platform.
+func (s *telemetryService) publishToShard(ctx context.Context, current *directory.View, owner uint32, publications []*ledgerpb.Publication) error {
+	// An older leader ignores skips_new_cells, and would create every cell that it is asked about.
+	remaining, knownErr := s.executePublications(ctx, owner, publications, current.ShardCount > 1 && current.HasVersion3())
+	if len(remaining) == 0 {
+		return knownErr
+	}
+	err := shardclient.ForEachShard(current.ShardCount, func(shard uint32) (err error) {
+		if shard != owner {
+			_, err = s.executePublications(ctx, shard, remaining, true)
 		}
 		return err
 	})
+	if err == nil {
+		_, err = s.executePublications(ctx, owner, remaining, false)
+	}
+	return selectPublicationError(knownErr, err)
+}
+
+// executePublications returns the publications of each command that has skipped a new cell.
+func (s *telemetryService) executePublications(ctx context.Context, shard uint32, publications []*ledgerpb.Publication, skipsNewCells bool) (remaining []*ledgerpb.Publication, err error) {
+	if len(publications) == 0 {
+		return nil, nil
+	}
+	var commands []*ledgerpb.Command
+	for chunk := range slices.Chunk(publications, publicationsPerCommand) {
+		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: chunk, SkipsNewCells: skipsNewCells}}})
+	}
+	results, err := s.shards.ExecuteBatch(ctx, shard, commands)
+	for index, result := range results {
+		err = selectPublicationError(err, shardclient.ConvertRefusal(result))
+		if result.GetHasNewCells() {
+			remaining = append(remaining, commands[index].GetPublish().Publications...)
+		}
+	}
+	return remaining, err
+}
+
+// selectPublicationError returns the first of errs after which a publisher must send its request again, or else the first refusal.
+func selectPublicationError(errs ...error) error {
+	finalCodes := []codes.Code{codes.OK, codes.PermissionDenied, codes.InvalidArgument, codes.FailedPrecondition}
+	if index := slices.IndexFunc(errs, func(err error) bool { return !slices.Contains(finalCodes, status.Code(err)) }); index >= 0 {
+		return errs[index]
+	}
+	return cmp.Or(errs...)
 }

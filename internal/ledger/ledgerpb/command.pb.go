@@ -957,8 +957,10 @@ func (x *ApproveCommand) GetApprover() string {
 }
 
 type PublishCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Publications  []*Publication         `protobuf:"bytes,1,rep,name=publications,proto3" json:"publications,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Publications []*Publication         `protobuf:"bytes,1,rep,name=publications,proto3" json:"publications,omitempty"`
+	// Create no cell, and set Result.has_new_cells instead.
+	SkipsNewCells bool `protobuf:"varint,2,opt,name=skips_new_cells,json=skipsNewCells,proto3" json:"skips_new_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1000,13 @@ func (x *PublishCommand) GetPublications() []*Publication {
 		return x.Publications
 	}
 	return nil
+}
+
+func (x *PublishCommand) GetSkipsNewCells() bool {
+	if x != nil {
+		return x.SkipsNewCells
+	}
+	return false
 }
 
 // Publication is the telemetry of one cell.
@@ -1609,7 +1618,9 @@ type Result struct {
 	Task   *Task   `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
 	Object *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
 	// An earlier command with the same call ID succeeded, so this one changed nothing.
-	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// A PublishCommand with skips_new_cells has skipped one.
+	HasNewCells   bool `protobuf:"varint,20,opt,name=has_new_cells,json=hasNewCells,proto3" json:"has_new_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1686,13 @@ func (x *Result) GetObject() *Object {
 func (x *Result) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Result) GetHasNewCells() bool {
+	if x != nil {
+		return x.HasNewCells
 	}
 	return false
 }
@@ -1751,9 +1769,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x0eApproveCommand\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x12\x1a\n" +
 	"\bapproved\x18\x02 \x01(\bR\bapproved\x12\x1a\n" +
-	"\bapprover\x18\x03 \x01(\tR\bapprover\"O\n" +
+	"\bapprover\x18\x03 \x01(\tR\bapprover\"w\n" +
 	"\x0ePublishCommand\x12=\n" +
-	"\fpublications\x18\x01 \x03(\v2\x19.umbra.ledger.PublicationR\fpublications\"\xa9\x01\n" +
+	"\fpublications\x18\x01 \x03(\v2\x19.umbra.ledger.PublicationR\fpublications\x12&\n" +
+	"\x0fskips_new_cells\x18\x02 \x01(\bR\rskipsNewCells\"\xa9\x01\n" +
 	"\vPublication\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x125\n" +
@@ -1790,13 +1809,14 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xc5\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
 	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated*\xe1\x03\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\"\n" +
+	"\rhas_new_cells\x18\x14 \x01(\bR\vhasNewCells*\xe1\x03\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +

@@ -24,6 +24,9 @@ type Platform struct {
 	fetchWaiters [ledger.RequiredCopies + 1]btree.Set[uint64]
 }
 
+// defaultBackplaneRate, in bytes per second, applies to a platform whose publisher states none.
+const defaultBackplaneRate = 10e9 / 8
+
 // GetBackplaneRate returns the platform's bytes per second, at least 1.
 func (d *Platform) GetBackplaneRate() int64 {
 	for _, cell := range d.Cells {
@@ -31,7 +34,7 @@ func (d *Platform) GetBackplaneRate() int64 {
 			return rate
 		}
 	}
-	return 1
+	return defaultBackplaneRate
 }
 
 // platformIndex lists the shard's platforms in order of name.

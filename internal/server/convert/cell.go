@@ -166,7 +166,7 @@ func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*l
 func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publication, error) {
 	var c Checker
 	c.requireField("valid_until", request.ValidUntil != nil)
-	validUntil := c.ConvertTimestamp("valid_until", request.ValidUntil)
+	validUntil := max(1, c.ConvertTimestamp("valid_until", request.ValidUntil)) // The ledger reads 0 as never.
 	if c.CheckCount("cells", len(request.Cells), maxPublishedCells); c.err != nil {
 		return nil, c.err
 	}
