@@ -15,8 +15,26 @@ const (
 // the lost part of the history, with however many copies it has.
 func (s *State) IsReconciling() bool { return s.restoreSequence != 0 }
 
+// PredatesRestore reports whether the shard is reconciling, and the task or object with the given id is from its backup.
+func (s *State) PredatesRestore(id uint64) bool { return id < s.restoreSequence }
+
 // MayAdoptData reports whether a cell may hold data of task from the lost part of the history.
 // Such a task must not finish yet, since only a live task adopts a checkpoint and its outputs.
 func (s *State) MayAdoptData(task *ledgerpb.Task) bool {
-	return task != nil && task.Id < s.restoreSequence && NeedsObject(task.Spec)
+	return task != nil && s.PredatesRestore(task.Id) && NeedsObject(task.Spec)
+}
+
+const (
+	// DecisionVersionStride divides the amount by which a restore raises a decision version.
+	DecisionVersionStride = 1_000
+	// minRaisedVersion is more than the decisions of any task, and less than any version that a restore has raised.
+	minRaisedVersion = 1_000_000
+)
+
+// CountDecisions estimates the decisions of a task from the version of its last, up to DecisionVersionStride.
+func CountDecisions(version uint64) uint64 {
+	if version >= minRaisedVersion {
+		return version % DecisionVersionStride
+	}
+	return min(version, DecisionVersionStride)
 }

@@ -36,6 +36,9 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
 		return nil
 	}
+	if s.PredatesRestore(task.Id) && !IsStarted(old) && isNewPoint(old, task) {
+		return checkCheckpoint(transaction, old, task)
+	}
 	return cmp.Or(checkCheckpoint(transaction, old, task), checkPoints(old, task))
 }
 
@@ -126,7 +129,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
-		if !wasStarted {
+		if !wasStarted && !(s.PredatesRestore(task.Id) && IsNewCheckpoint(old, task)) {
 			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
 		}
 	case IsFinished(task):

@@ -276,7 +276,7 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 	case *ledgerpb.Report_Copy:
 		return p.replicas.RecordCopy(now, report.Cell, kind.Copy)
 	case *ledgerpb.Report_Inventory:
-		return p.replicas.ReconcileInventory(now, report.Cell, kind.Inventory)
+		return p.reconcileInventory(now, report.Cell, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
 	case *ledgerpb.Report_Storage:

@@ -8,10 +8,13 @@ import (
 )
 
 // restore makes the shard's present state a backup that is restored after lostTime milliseconds.
-func (s *testShard) restore(lostTime int64) {
+func (s *testShard) restore(lostTime int64, platforms ...string) {
 	s.now += lostTime
-	for _, transaction := range replication.PlanRestore(s.state, s.now) {
+	for _, transaction := range replication.PlanRestore(s.state, s.now, platforms) {
 		s.state.Load(transaction)
+		for _, task := range transaction.Tasks {
+			s.tasks[task.RequestId] = task
+		}
 	}
 	s.planner = New(s.state)
 	s.planner.BecomeLeader(s.now)
@@ -58,9 +61,11 @@ func TestRestoredTasksStayLiveUntilCellsHaveListedTheirOutputs(t *testing.T) {
 
 	for _, task := range []*pb.Task{producer, consumer} {
 		result := &pb.Checkpoint{Content: &pb.Content{Epoch: 1, Sequence: 1, ResultTree: make([]byte, 32), ResultBytes: 1}, OutputCount: 1}
-		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{{ObjectId: task.Id, Checkpoint: result}}, IsLast: task == consumer}
+		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, Checkpoint: result}}, IsLast: task == consumer}
 		s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Inventory{Inventory: inventory}}}})
 		s.advance(second)
+	}
+	for _, task := range []*pb.Task{producer, consumer} {
 		s.expectStatus(task.RequestId, pb.Status_STATUS_FAILED)
 		expectEqual(t, "outputs of "+task.RequestId, s.tasks[task.RequestId].Checkpoint.GetOutputCount(), 1)
 	}

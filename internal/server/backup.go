@@ -61,6 +61,11 @@ func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc
 	if s.loadView().SlotTableVersion != current.SlotTableVersion {
 		return status.Error(codes.Aborted, "the backup could not renew its lease on shard 0, and slots have moved; create it again")
 	}
+	// The snapshots are newer than the backup's directory, and their records must need nothing that it lacks.
+	if latest := s.loadView(); len(latest.SealingKeys) != len(current.SealingKeys) || latest.FormatVersion != current.FormatVersion ||
+		latest.ShardCount != current.ShardCount || latest.ShardCount > 1 && !slices.Equal(latest.ArtifactShards, current.ArtifactShards) {
+		return status.Error(codes.Aborted, "the cluster's keys, format version, shards or artifact shards changed during the backup; create it again")
+	}
 	return output.Flush()
 }
 

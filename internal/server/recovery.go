@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/shard"
@@ -34,6 +36,9 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	if _, err := os.Stat(path); err != nil {
 		return fmt.Errorf("server %s has no replica of shard %d: %w", s.name, shardID, err)
 	}
+	if err := markRecovery(path); err != nil {
+		return err
+	}
 	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, HasVersion3: s.hasVersion3, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}
@@ -43,4 +48,26 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 		}
 	}
 	return ctx.Err()
+}
+
+// recoveryMarkerName is a file in a replica's directory from the first write of a restore or a forced recovery to the
+// last. In between, the replica may be its shard's only voter, with an old ledger whose counters have not jumped.
+const recoveryMarkerName = "recovering"
+
+func markRecovery(shardPath string) error {
+	return durable.WriteFile(filepath.Join(shardPath, recoveryMarkerName), nil, 0o600)
+}
+
+func unmarkRecovery(shardPath string) error {
+	return errors.Join(os.Remove(filepath.Join(shardPath, recoveryMarkerName)), durable.SyncDirectory(shardPath))
+}
+
+// checkRecoveryIsComplete returns an error if a replica has the marker.
+func (s *localReplicas) checkRecoveryIsComplete() error {
+	for shardID := range uint32(len(s.loadView().Shards)) {
+		if _, err := os.Stat(filepath.Join(directory.JoinShardPath(s.config.DataDirectory, shardID), recoveryMarkerName)); err == nil {
+			return fmt.Errorf("the recovery of shard %d was interrupted; repeat `umbra cluster recover`, or empty %s and repeat `umbra backup restore`", shardID, s.config.DataDirectory)
+		}
+	}
+	return nil
 }

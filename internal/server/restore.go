@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -42,6 +44,7 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	if err != nil {
 		return nil, nil, err
 	}
+	restored.Revision += directory.ComputeSurvivorLead(known, file.Directory())
 	// Each request ID is on the shard that was its home at the time of the backup.
 	restored.RestoreSlots(file.Directory())
 	bootstrapServers, err := selectBootstrapServers(file.Directory(), restored, options.Servers)
@@ -53,7 +56,7 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	}
 	for index, bootstrapServer := range bootstrapServers {
 		if shardID := uint32(index); bootstrapServer == name {
-			if err := restoreShard(ctx, config, file, shardID, name); err != nil {
+			if err := restoreShard(ctx, config, file, shardID); err != nil {
 				return nil, nil, fmt.Errorf("shard %d: %w; empty %s before the next attempt", shardID, err, config.DataDirectory)
 			}
 			restoredShards = append(restoredShards, shardID)
@@ -105,14 +108,16 @@ func selectBootstrapServers(backedUp, restored directory.Directory, servers []*d
 	return bootstrapServers, nil
 }
 
-func restoreShard(ctx context.Context, config Config, file *backup.File, shardID uint32, serverName string) error {
+func restoreShard(ctx context.Context, config Config, file *backup.File, shardID uint32) error {
 	path := directory.JoinShardPath(config.DataDirectory, shardID)
-	if shardID >= file.Manifest.ShardCount {
-		// The shard was added after the backup.
-		return shard.Bootstrap(vfs.Default, path, []string{serverName})
-	}
-	if err := file.InstallShard(vfs.Default, shardID, path); err != nil {
+	if err := cmp.Or(durable.CreateDirectory(path), markRecovery(path)); err != nil {
 		return err
+	}
+	// A shard that was added after the backup starts from an empty store. Its cells have seen a history too.
+	if shardID < file.Manifest.ShardCount {
+		if err := file.InstallShard(vfs.Default, shardID, path); err != nil {
+			return err
+		}
 	}
 	return beginNewHistory(ctx, config, shardID)
 }
@@ -120,15 +125,24 @@ func restoreShard(ctx context.Context, config Config, file *backup.File, shardID
 // beginNewHistory makes the store of a stopped replica, which may lack
 // committed transactions, the start of a history with this server as its only voter.
 func beginNewHistory(ctx context.Context, config Config, shardID uint32) error {
+	known, err := directory.Load(config.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	platforms := slices.DeleteFunc(slices.Sorted(maps.Keys(known.Platforms)), func(name string) bool { return known.Platforms[name] != shardID })
+	path := directory.JoinShardPath(config.DataDirectory, shardID)
 	dataLock, err := lockDataDirectory(config.DataDirectory)
 	if err != nil {
 		return err
 	}
-	err = shard.Rebase(vfs.Default, directory.JoinShardPath(config.DataDirectory, shardID), time.Now().UnixMilli())
+	err = shard.Rebase(vfs.Default, path, time.Now().UnixMilli(), platforms)
 	if err := errors.Join(err, dataLock.Close()); err != nil {
 		return err
 	}
-	return forceSoleVoter(ctx, config, shardID)
+	if err := forceSoleVoter(ctx, config, shardID); err != nil {
+		return err
+	}
+	return unmarkRecovery(path)
 }
 
 func writeServerCredentials(credentialsDirectory string, source directory.Directory, name string, hosts []string) error {

@@ -146,7 +146,7 @@ func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
 		require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
 	}
 	require.Value(c.tenant.Submit(ctx, "new", newTestSpec(10, "p0")))
-	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{}))
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 	for _, request := range requests {
 		require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
 	}

@@ -122,6 +122,9 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkRecoveryIsComplete(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	s.gateway = gateway.New(gateway.Config{
 		Credentials:        s.credentials,
 		UnaryInterceptor:   s.interceptUnary,

@@ -58,6 +58,10 @@ func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledger
 		related[finished.RequestId] = finished
 	case queued.call.dependencyIndexes != nil && command.GetSubmit() != nil && command.GetSubmit().ForwardTo == nil:
 		related, err = c.findFinishedDependencies(queued.call, command.GetSubmit().Tenant, command.GetSubmit().Spec)
+	case c.state.IsReconciling() && command.GetReport().GetInventory() != nil:
+		if err = c.repeatLostRequeues(now, command.GetReport().GetInventory()); err == nil {
+			result = c.planner.Execute(now, command)
+		}
 	default:
 		result = c.planner.Execute(now, command)
 	}
@@ -94,4 +98,31 @@ func (c *Core) findFinishedDependencies(call *call, tenant string, spec *ledgerp
 		tasks[key.RequestID] = lookup.Tasks[index]
 	}
 	return tasks, nil
+}
+
+// repeatLostRequeues shows the planner each finished task of which inventory lists a version that the ledger lacks.
+func (c *Core) repeatLostRequeues(now int64, inventory *ledgerpb.InventoryReport) error {
+	for _, version := range inventory.Versions {
+		if version.RequestId == "" || c.state.Task(version.ObjectId) != nil ||
+			ledger.CompareVersions(version.Checkpoint.GetContent(), c.state.Object(version.ObjectId).GetContent()) <= 0 {
+			continue
+		}
+		key := store.RequestKey{Tenant: version.Tenant, RequestID: version.RequestId}
+		finished, err := c.findRecentTask(key, ledger.HashRequest(key.Tenant, key.RequestID))
+		if err != nil {
+			return err
+		}
+		if finished == nil {
+			lookup, err := c.store.FindFinishedTasks([]store.RequestKey{key})
+			if err != nil {
+				return err
+			}
+			finished = lookup.Tasks[0]
+		}
+		// The store may be deleting the rows of a task that is past its retention.
+		if finished != nil && store.IsRetained(finished, c.state.Policy(), now) {
+			c.planner.RepeatLostRequeue(now, finished, version)
+		}
+	}
+	return nil
 }

@@ -36,8 +36,8 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 
 // Rebase prepares a store that may lack committed transactions to be the start
 // of a new history; see replication.PlanRestore. It erases the log, so the replica
-// must next be opened with ForceRecovery. now is in Unix milliseconds.
-func Rebase(fs vfs.FS, directory string, now int64) error {
+// must next be opened with ForceRecovery. now is in Unix milliseconds, and platforms are those of the shard.
+func Rebase(fs vfs.FS, directory string, now int64, platforms []string) error {
 	if err := fs.RemoveAll(fs.PathJoin(directory, logDirectoryName)); err != nil {
 		return err
 	}
@@ -47,7 +47,11 @@ func Rebase(fs vfs.FS, directory string, now int64) error {
 		if err != nil {
 			return err
 		}
-		for _, transaction := range replication.PlanRestore(state, now) {
+		if position.Index == 0 {
+			// The store is new. Its first entry follows the membership that Bootstrap writes.
+			position = consensus.Position{Term: 1, Index: 2}
+		}
+		for _, transaction := range replication.PlanRestore(state, now, platforms) {
 			changes := []*ledger.Change{state.Load(transaction)}
 			data, _, err := encodeBatch(position.Term, changes, false)
 			if err != nil {

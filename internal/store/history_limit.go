@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -33,9 +34,7 @@ type historyLimiter struct {
 
 // addHistory counts a task or a pointer that has just finished.
 func addHistory(usage *storepb.Usage, task *ledgerpb.Task, encodedBytes int, now, retention int64) {
-	// A restore skips millions of versions.
-	const maxCountedDecisions = 1000
-	byteCount := encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + decisionBytes*int(min(task.Decision.GetVersion(), maxCountedDecisions))
+	byteCount := encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
 	if count := len(usage.History); count == 0 || now-usage.History[count-1].Start > retention/periodsPerRetention {
 		usage.History = append(listRetainedPeriods(usage, now-retention), &storepb.HistoryPeriod{Start: now})
 	}

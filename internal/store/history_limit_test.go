@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -43,4 +44,13 @@ func TestTenantIsFullUntilItsHistoryExpires(t *testing.T) {
 	restarted.now = f.now + retention + 1
 	restarted.commit(&ledgerpb.Transaction{})
 	restarted.expectFullTenants("after the retention")
+}
+
+func TestVersionsThatARestoreHasSkippedAreNotCountedAsHistory(t *testing.T) {
+	f := openFixture(t, Config{FS: vfs.NewMem()})
+	f.commit(&ledgerpb.Transaction{Policy: &ledgerpb.Policy{HistoryLimit: 10_000}})
+	task := ledger.CopyMessage(f.putTask("restored", "task", pending))
+	task.Status, task.Decision = succeeded, &ledgerpb.Decision{Version: 3_600_000*ledger.DecisionVersionStride + 2}
+	f.commit(&ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}})
+	f.expectFullTenants("after a task with two decisions")
 }

@@ -1,6 +1,10 @@
 package core
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 // maxInventoryPartLength bounds the versions in one InventoryReport.
 const maxInventoryPartLength = 1000
@@ -17,6 +21,8 @@ type inventory struct {
 	// reportNumber is that of the part that awaits its result, or 0.
 	reportNumber uint64
 	retry        backoff
+	// fencedInstances has an entry without trees for each instance whose logs the cell has kept during the reconciliation.
+	fencedInstances []*ledgerpb.StoredVersion
 }
 
 func (c *Cell) isReconciling() bool {
@@ -40,15 +46,20 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	v := &c.inventory
 	switch {
 	case v.state != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE || !c.isSynchronized || v.isListing || v.reportNumber != 0:
+	case !c.sensor.isKnown:
 	case c.now < v.retry.retryAt:
 		return v.retry.retryAt
+	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool { return j.task == nil && j.hasUnsavedLogs }):
+		// The instance is being stopped, and then joins fencedInstances.
 	case !v.isListed:
 		v.isListing = true
 		c.startOperation(&Operation{Kind: OperationList})
 	default:
 		part := v.unreported[:min(len(v.unreported), maxInventoryPartLength)]
 		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{
-			Inventory: &ledgerpb.InventoryReport{Versions: part, IsLast: len(part) == len(v.unreported)},
+			Inventory: &ledgerpb.InventoryReport{
+				Versions: part, IsLast: len(part) == len(v.unreported), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
+			},
 		}})
 	}
 	return Never
@@ -58,7 +69,7 @@ func (c *Cell) completeListing(result Result) {
 	v := &c.inventory
 	v.isListing = false
 	v.isListed = result.Status == StatusOK
-	v.unreported = result.Versions
+	v.unreported = slices.Concat(result.Versions, v.fencedInstances)
 	if !v.isListed {
 		v.retry.recordFailure(c.now)
 	}
@@ -75,4 +86,11 @@ func (c *Cell) completeInventoryPart(isAccepted bool) {
 	}
 	v.isListed, v.unreported = false, nil
 	v.retry.recordFailure(c.now)
+}
+
+// listFencedInstance adds the instance that task has started to the inventory.
+func (c *Cell) listFencedInstance(task *ledgerpb.Task) {
+	c.inventory.fencedInstances = append(c.inventory.fencedInstances, &ledgerpb.StoredVersion{
+		ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, Checkpoint: &ledgerpb.Checkpoint{Content: &ledgerpb.Content{Epoch: task.Epoch}},
+	})
 }

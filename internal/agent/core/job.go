@@ -225,6 +225,11 @@ func (c *Cell) stopInstance(j *job) {
 	o := c.findObject(j.id)
 	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
 	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0
+	if j.hasUnsavedLogs && c.isReconciling() {
+		// A restored ledger may not know the instance, and learns of it from the inventory.
+		o, isNamed = c.getObject(j.id), true
+		c.listFencedInstance(j.directoryOwner)
+	}
 	keepsLogs := j.hasUnsavedLogs && isNamed && !o.isDeleting()
 	j.hasUnsavedLogs = false
 	if keepsLogs {

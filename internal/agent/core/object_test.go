@@ -95,6 +95,9 @@ func TestReconciliationDeletesNothingAndListsEverything(t *testing.T) {
 	if operation := h.complete(core.OperationCheck, core.Result{}); !operation.KeepsVersions {
 		t.Errorf("check = %+v, expected it to keep older versions", operation)
 	}
+	h.expectNoOperation(core.OperationList)
+	h.cell.SetSensorLost(false)
+	h.cell.Advance(h.now)
 	versions := make([]*pb.StoredVersion, 1_500)
 	h.complete(core.OperationList, core.Result{Versions: versions})
 	takeReport(h, (*pb.Report).GetInventory)

@@ -38,3 +38,10 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 	}
 	return edited, edited.Validate()
 }
+
+// ComputeSurvivorLead returns what a restore adds to the revision of known, the newest copy that one server has, for the changes
+// that backedUp lacks. A server with an older copy may start first, and its automatic changes must not overtake those revocations.
+func ComputeSurvivorLead(known, backedUp Directory) uint64 {
+	const leadPerChange = 1 << 12
+	return min(known.Revision-backedUp.Revision, restoreRevisionGap/leadPerChange) * leadPerChange
+}

@@ -1177,7 +1177,7 @@ type InventoryReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*StoredVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	IsLast   bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	// The limit that the cell senses, safety share included, without a start; nil if it has no reading.
+	// The limit that the cell senses, less the safety share, and without a start. An older agent sends none.
 	SensedLimit   *LimitStep `protobuf:"bytes,3,opt,name=sensed_limit,json=sensedLimit,proto3" json:"sensed_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1238,7 +1238,8 @@ func (x *InventoryReport) GetSensedLimit() *LimitStep {
 type StoredVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
-	// content, work_done and output_count. content omits a tree that was released.
+	// content, work_done and output_count. content omits a tree that was released. Without
+	// any tree, it has the epoch of an instance that the restore has fenced, and whose logs the cell keeps.
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Empty for an artifact.
 	Tenant    string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`

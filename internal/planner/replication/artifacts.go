@@ -67,9 +67,17 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		if existing.Digest != create.Digest || existing.IsDirectory != create.IsDirectory {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other content", command.Name)
 		}
-		return &ledgerpb.Result{Object: existing}
+		if existing.Content != nil && m.state.PredatesRestore(existing.Id) && m.countCellsWithoutInventory("") > 0 {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
+		}
+		if !m.hasNoCopy(existing) {
+			return &ledgerpb.Result{Object: existing}
+		}
 	}
 	used := m.artifactUsage[command.Tenant]
+	if existing != nil {
+		used.count, used.byteCount = used.count-1, used.byteCount-existing.ReservedBytes
+	}
 	if used.count >= MaxArtifactCount {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "the tenant has %d artifacts in this shard, which is the limit", used.count)
 	}
@@ -83,6 +91,15 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 	m.addMissingReplicas(now, object, nil, "")
 	if !m.state.AreSufficientHolders(listActiveReplicas(object, ""), "") {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
+	}
+	if existing != nil {
+		// The upload replaces an artifact that has lost every copy. Tasks name it by its name, and so find the new one.
+		deleted := proto.CloneOf(existing)
+		deleted.Deleted = true
+		if result := m.commitObject(now, deleted); result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
+			return result
+		}
+		object.Id, object.PinnedUntil, object.SubmissionDeadline = m.state.Sequence()+1, existing.PinnedUntil, existing.SubmissionDeadline
 	}
 	return m.commitObject(now, object)
 }

@@ -199,7 +199,5 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	if !hasEnded || ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0 {
 		return
 	}
-	object := m.IncludeObject(transaction, task)
-	logs := &ledgerpb.UnsavedLogs{Epoch: old.Epoch, Cell: old.Cell, Incarnation: m.state.Cell(old.Cell).Record.Incarnation}
-	object.UnsavedLogs = append(object.UnsavedLogs[max(0, len(object.UnsavedLogs)+1-maxUnsavedLogs):], logs)
+	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)
 }

@@ -153,24 +153,31 @@ func (r *Router) submitAfterSearch(ctx context.Context, current *directory.View,
 
 // searchShards gives the home of each of keys a pointer, if any shard has that task.
 func (r *Router) searchShards(ctx context.Context, current *directory.View, keys *shardpb.TaskKeys) error {
-	return r.ForEach(current.ShardCount, func(source uint32) error {
-		_, err := r.repairPointers(ctx, current, source, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
-		return err
+	return r.importFromEveryShard(ctx, current, func(uint32) *shardpb.Query { return &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}} })
+}
+
+// RepairEveryPointer restores the pointers to other shards' tasks in the slots that homes have, or are handing over.
+func (r *Router) RepairEveryPointer(ctx context.Context, homes []uint32) error {
+	current := r.LoadView()
+	return r.importFromEveryShard(ctx, current, func(source uint32) *shardpb.Query {
+		slots := &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}
+		for index, home := range current.Slots {
+			slots.IsMember[index] = home != source && (slices.Contains(homes, home) || slices.Contains(homes, current.GetSlotHomes(index).Previous))
+		}
+		if !slices.Contains(slots.IsMember, true) {
+			return nil
+		}
+		return &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: slots}}
 	})
 }
 
-// RepairEveryPointer gives each of homes a pointer to each of its tasks that another shard owns.
-func (r *Router) RepairEveryPointer(ctx context.Context, homes []uint32) error {
-	current := r.LoadView()
+// importFromEveryShard runs repairPointers on each page of the query that newQuery returns for a shard, unless that is nil.
+func (r *Router) importFromEveryShard(ctx context.Context, current *directory.View, newQuery func(source uint32) *shardpb.Query) error {
 	return r.ForEach(current.ShardCount, func(source uint32) (err error) {
-		slots := &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}
-		for index, home := range current.Slots {
-			slots.IsMember[index] = home != source && slices.Contains(homes, home)
-		}
 		var pageToken []byte
-		for hasMore := slices.Contains(slots.IsMember, true); hasMore; hasMore = len(pageToken) > 0 {
-			query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: slots}, PageSize: ImportPageSize, PageToken: pageToken}
-			pageToken, err = r.repairPointers(ctx, current, source, query)
+		query := newQuery(source)
+		for hasMore := query != nil; hasMore; hasMore = len(pageToken) > 0 {
+			pageToken, err = r.repairPointers(ctx, current, source, &shardpb.Query{Kind: query.Kind, PageSize: ImportPageSize, PageToken: pageToken})
 		}
 		return err
 	})

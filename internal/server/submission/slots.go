@@ -57,6 +57,12 @@ func (r *Router) importPage(ctx context.Context, current *directory.View, previo
 	if err := r.importTasks(ctx, current, previousHome, page.Tasks); err != nil {
 		return nil, err
 	}
+	if page.Reconciling && len(query.PageToken) == 0 {
+		// previousHome may have lost pointers, and the new home does not search for them.
+		if err := r.importFromEveryShard(ctx, current, func(uint32) *shardpb.Query { return &shardpb.Query{Kind: query.Kind} }); err != nil {
+			return nil, err
+		}
+	}
 	return page.NextPageToken, nil
 }
 

@@ -1,0 +1,213 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// The cells hold acknowledged versions, and also recovery points, partial transfers and the results of retried
+// attempts. Nothing on a disk says which is which, but two facts do: every version after the last acknowledged
+// one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
+
+// adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
+func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
+	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+		id, _ := strconv.ParseUint(strings.TrimPrefix(setting.Key, listedVersionsPrefix), 10, 64)
+		if task := m.state.Task(id); task != nil {
+			if err := m.adoptVersions(now, task, m.listHeldVersions(task, decodeListedVersions(setting)), report); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
+func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
+	for _, version := range listed.Versions {
+		version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {
+			return m.state.Cell(holder.Cell) == nil || !m.state.IsCurrent(holder)
+		})
+		if len(version.Holders) > 0 && ledger.CompareVersions(version.Checkpoint.Content, task.Checkpoint.GetContent()) >= 0 {
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
+
+func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledgerpb.ListedVersion, report *umbrav1.RestoreReport) error {
+	candidates, final := listCandidates(old, versions)
+	if len(candidates) == 0 {
+		return nil
+	}
+	chosen := m.chooseCheckpoint(old, candidates)
+	task := lifecycle.CopyTask(old)
+	transaction := m.committer.NewTransaction(now, task)
+	object := m.IncludeObject(transaction, task)
+	hasEnded := chosen != nil && chosen == final
+	if hasEnded || ledger.CompareVersions(chosen.GetCheckpoint().GetContent(), old.Checkpoint.GetContent()) > 0 {
+		m.adoptCheckpoint(now, task, object, chosen)
+	}
+	if hasEnded {
+		m.adoptOutcome(now, task, object, final.Exit)
+		addTaskName(report, &report.EndedTasks, task.Tenant, task.RequestId)
+		report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
+		report.NewerCheckpoints = slices.DeleteFunc(report.NewerCheckpoints, matchTaskName(task.Tenant, task.RequestId))
+		return m.committer.Commit(transaction)
+	}
+	for _, version := range candidates {
+		if ledger.CompareVersions(version.Checkpoint.Content, ledger.GetLastVersion(task)) > 0 && m.canBePoint(version, task.Checkpoint) {
+			m.adoptPoint(now, task, object, version)
+		}
+	}
+	if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
+		return nil
+	}
+	m.syncPoints(task, object)
+	lifecycle.RewindProgress(now, task)
+	addTaskName(report, &report.NewerCheckpoints, task.Tenant, task.RequestId)
+	return m.committer.Commit(transaction)
+}
+
+// listCandidates returns those of versions that the task may adopt, and the one among them that ends it, or nil.
+func listCandidates(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) (candidates []*ledgerpb.ListedVersion, final *ledgerpb.ListedVersion) {
+	for index, version := range versions {
+		switch {
+		case !showsEnd(task, version):
+		case wasRetried(task, version, versions[:index]):
+			continue
+		case index == len(versions)-1:
+			final = version
+		case !isFailure(version.Exit) || version.Checkpoint.OutputsAheadCount > 0 || task.FailedAttempts+1 < task.Spec.MaxAttempts && len(version.Checkpoint.Content.StateTree) == 0:
+			// The task went on, but not from this result, as it does after a requeue.
+			continue
+		}
+		candidates = append(candidates, version)
+	}
+	return candidates, final
+}
+
+// showsEnd reports whether version was left by an attempt that has ended since the backup.
+func showsEnd(task *ledgerpb.Task, version *ledgerpb.ListedVersion) bool {
+	content, known := version.Checkpoint.Content, task.Checkpoint.GetContent()
+	if ledger.CompareVersions(content, known) == 0 {
+		return len(content.StateTree) < len(known.StateTree)
+	}
+	return version.Exit != nil || len(content.StateTree) == 0
+}
+
+func isFailure(exit *ledgerpb.StoredExit) bool {
+	return exit.GetExitCode() != 0 || exit.GetFailure() != ""
+}
+
+// wasRetried reports whether result cannot have been acknowledged, and the task has another attempt. earlier holds the versions before it.
+func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
+	if result.Exit != nil && !isFailure(result.Exit) || task.FailedAttempts+1 >= task.Spec.MaxAttempts {
+		return false
+	}
+	if slices.ContainsFunc(earlier, func(other *ledgerpb.ListedVersion) bool {
+		return !showsEnd(task, other) && haveCommonHolder(result, other)
+	}) {
+		return true
+	}
+	// A job without a checkpoint leaves no earlier version. Each further attempt takes two epochs, one to fence and one to start.
+	stored := result.Checkpoint
+	maxAttemptCount := uint64(task.FailedAttempts) + 1 + (stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2
+	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
+	return result.Exit != nil && !hasCheckpoint && maxAttemptCount < uint64(task.Spec.MaxAttempts) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
+}
+
+func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
+	return slices.ContainsFunc(a.Holders, func(holder *ledgerpb.Replica) bool {
+		return ledger.FindReplica(&ledgerpb.Object{Replicas: b.Holders}, holder.Cell) != nil
+	})
+}
+
+// chooseCheckpoint returns the newest of candidates, or an earlier one that has more copies and lacks no committed
+// output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
+func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) *ledgerpb.ListedVersion {
+	countCopies := func(version *ledgerpb.ListedVersion) int { return min(len(version.Holders), ledger.RequiredCopies) }
+	chosen := candidates[len(candidates)-1]
+	for _, earlier := range slices.Backward(candidates) {
+		if countCopies(earlier) > countCopies(chosen) && (haveCommonHolder(chosen, earlier) || m.canBePoint(chosen, earlier.Checkpoint)) {
+			chosen = earlier
+		}
+	}
+	requiredCopies, _ := m.state.CountRequiredCopies()
+	if countCopies(chosen) == 1 && requiredCopies > 1 && !ledger.HasData(task.Checkpoint.GetContent()) && m.canBePoint(chosen, task.Checkpoint) {
+		return nil
+	}
+	return chosen
+}
+
+// canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.
+// A point must list the outputs that it adds, and an inventory has only their count.
+func (m *Manager) canBePoint(version *ledgerpb.ListedVersion, checkpoint *ledgerpb.Checkpoint) bool {
+	return m.committer.HasVersion3() && version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount()
+}
+
+// adoptCheckpoint makes version the checkpoint of task, a new record, and the content of object, a mutable record.
+func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, version *ledgerpb.ListedVersion) {
+	checkpoint, points := version.Checkpoint, ledger.GetPoints(task)
+	if ledger.CompareVersions(checkpoint.Content, object.Content) > 0 {
+		for _, replica := range object.Replicas {
+			replica.Verified = false
+		}
+	}
+	for _, holder := range version.Holders {
+		m.DesignateReplica(object, m.state.Cell(holder.Cell).Record).Verified = true
+	}
+	checkpoint.CommittedAt, checkpoint.Holders = now, listActiveReplicas(&ledgerpb.Object{Replicas: version.Holders}, "")
+	task.Checkpoint, task.WorkDone, object.Content = checkpoint, checkpoint.WorkDone, checkpoint.Content
+	lifecycle.TruncatePoints(task, 0)
+	for _, point := range points {
+		if ledger.CompareVersions(point.Content, checkpoint.Content) > 0 && ledger.ListsNewOutputs(point, checkpoint) {
+			task.Recovery.Points = append(task.Recovery.Points, point)
+		}
+	}
+}
+
+// adoptPoint makes version the last recovery point of task, a new record, if a holder is or can become a replica of object.
+func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, version *ledgerpb.ListedVersion) {
+	point := version.Checkpoint
+	for _, holder := range version.Holders {
+		if cell := m.state.Cell(holder.Cell); ledger.FindReplica(object, cell.Name) != nil || object.ReservedBytes <= cell.GetVacancy().Storage {
+			m.DesignateReplica(object, cell.Record).Point = point.Content
+		}
+	}
+	if m.isPointHeld(object, point) {
+		point.CommittedAt = now
+		recovery := lifecycle.EditRecovery(task)
+		recovery.Points = append(slices.Clip(recovery.Points), point)
+		recovery.LastVersion = &ledgerpb.Content{Epoch: point.Content.Epoch, Sequence: point.Content.Sequence}
+	}
+}
+
+// adoptOutcome finishes task, a new record that has adopted its result. exit is nil if the result has none.
+func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.Object, exit *ledgerpb.StoredExit) {
+	if exit == nil || !m.committer.HasVersion3() {
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"
+		return
+	}
+	object.UnsavedLogs = slices.DeleteFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == object.Content.Epoch })
+	task.ExitCode, task.Failure = &exit.ExitCode, ""
+	if isFailure(exit) {
+		task.FailedAttempts++
+		task.Failure = cmp.Or(exit.Failure, fmt.Sprintf("job exited with exit_code=%d", exit.ExitCode))
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+	} else {
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_SUCCEEDED)
+	}
+	lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, RestoredCause)
+	task.FinishedAt = min(max(exit.ExitedAt, task.StartedAt, task.SubmittedAt), now)
+	task.StartedAt = cmp.Or(task.StartedAt, max(task.SubmittedAt, task.FinishedAt-task.WorkDone/task.Spec.Power))
+}

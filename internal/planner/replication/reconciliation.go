@@ -1,0 +1,251 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// One inventory cannot show whether a version is a task's last, or how many copies it has. So a reconciling
+// shard only records the inventories, in settings, until it has them all or the operator stops waiting.
+const (
+	// listedVersionsPrefix precedes a task's id. The value is a ListedVersions.
+	listedVersionsPrefix = "restore/versions/"
+	// awaitedPlatformPrefix precedes the name of a platform of which the backup has no cell.
+	awaitedPlatformPrefix = "restore/platforms/"
+	maxReportedTaskCount  = 1_000
+)
+
+// ReconcileInventory records the versions on a cell's disk. After the last inventory, each task adopts one of its versions.
+func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
+	cell := m.state.Cell(cellName)
+	if cell == nil || !m.state.IsReconciling() {
+		return &ledgerpb.Result{}
+	}
+	report := m.ReadRestoreReport()
+	if err := m.recordInventory(now, cell.Record, inventory, report); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	transaction := m.committer.NewTransaction(now)
+	if inventory.IsLast {
+		record := lifecycle.CopyCell(cell.Record)
+		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
+		transaction.Cells = []*ledgerpb.Cell{record}
+	}
+	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *ledgerpb.InventoryReport, report *umbrav1.RestoreReport) error {
+	for _, version := range inventory.Versions {
+		if err := m.recordVersion(now, cell, version, report); err != nil {
+			return err
+		}
+	}
+	if !inventory.IsLast {
+		return nil
+	}
+	if report.CellsWithoutInventory = m.countCellsWithoutInventory(cell.Name); report.CellsWithoutInventory > 0 {
+		return nil
+	}
+	return m.adoptListedVersions(now, report)
+}
+
+// IsVersionOf reports whether task, which may be nil, has stored version. The id alone does not
+// show that, because a cell may have belonged to another shard, which issues the same ids.
+func IsVersionOf(version *ledgerpb.StoredVersion, task *ledgerpb.Task) bool {
+	return task != nil && task.Id == version.ObjectId && task.Tenant == version.Tenant && task.RequestId == version.RequestId
+}
+
+// recordVersion counts a copy of an object's content, and lists any version from which a restored task might continue.
+func (m *Manager) recordVersion(now int64, cell *ledgerpb.Cell, version *ledgerpb.StoredVersion, report *umbrav1.RestoreReport) error {
+	task, old, content := m.state.Task(version.ObjectId), m.state.Object(version.ObjectId), version.Checkpoint.GetContent()
+	isOwned := IsVersionOf(version, task) && m.state.MayAdoptData(task)
+	transaction := m.committer.NewTransaction(now)
+	switch {
+	case isCopyOf(content, old.GetContent()):
+		object := proto.CloneOf(old)
+		m.DesignateReplica(object, cell).Verified = true
+		transaction.Objects = []*ledgerpb.Object{object}
+	case isOwned && !ledger.HasData(content):
+		addUnsavedLogs(m.IncludeObject(transaction, task), content.GetEpoch(), cell)
+	case !isOwned:
+		isKnown := IsVersionOf(version, task) || task == nil && old.GetName() == "" && old.GetTenant() == version.Tenant
+		if version.RequestId != "" && !isKnown {
+			addTaskName(report, &report.UnknownTasks, version.Tenant, version.RequestId)
+		}
+		return nil
+	}
+	if isOwned && ledger.HasData(content) {
+		key := listedVersionsPrefix + strconv.FormatUint(task.Id, 10)
+		if listed := decodeListedVersions(m.state.Setting(key)); addHolder(listed, task, version, cell) {
+			transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, key, listed)}
+		}
+	}
+	return m.committer.Commit(transaction)
+}
+
+// isCopyOf reports whether stored has the version and the trees of content, which may be nil.
+func isCopyOf(stored, content *ledgerpb.Content) bool {
+	return ledger.HasData(content) && ledger.CompareVersions(stored, content) == 0 && bytes.Equal(stored.GetResultTree(), content.ResultTree) &&
+		(len(content.StateTree) == 0 || bytes.Equal(stored.GetStateTree(), content.StateTree))
+}
+
+// addHolder adds the cell's copy of version to listed. It returns false for a version that the ledger has superseded or discarded.
+func addHolder(listed *ledgerpb.ListedVersions, task *ledgerpb.Task, version *ledgerpb.StoredVersion, cell *ledgerpb.Cell) bool {
+	content := version.Checkpoint.Content
+	index, isListed := slices.BinarySearchFunc(listed.Versions, content, func(other *ledgerpb.ListedVersion, content *ledgerpb.Content) int {
+		return ledger.CompareVersions(other.Checkpoint.Content, content)
+	})
+	if !isListed {
+		isKnown := ledger.CompareVersions(content, task.Checkpoint.GetContent()) == 0 || ledger.FindPoint(task, content) != nil
+		if !isKnown && ledger.CompareVersions(content, ledger.GetLastVersion(task)) <= 0 {
+			return false
+		}
+		listed.Versions = slices.Insert(listed.Versions, index, &ledgerpb.ListedVersion{Checkpoint: version.Checkpoint, Exit: version.Exit})
+	}
+	entry := listed.Versions[index]
+	// A cell releases a state tree only when its task has finished, of which the other cells may not have learned.
+	if len(content.StateTree) == 0 {
+		entry.Checkpoint = version.Checkpoint
+	}
+	entry.Holders = slices.DeleteFunc(entry.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell == cell.Name })
+	entry.Holders = append(entry.Holders, &ledgerpb.Replica{Cell: cell.Name, Incarnation: cell.Incarnation})
+	return true
+}
+
+// CheckCancellation returns the refusal of a command that could end a task before a cell has listed its data, or nil.
+func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result {
+	if !m.state.IsReconciling() {
+		return nil
+	}
+	key := command.GetCancel()
+	if approval := command.GetApprove(); approval != nil {
+		key = approval.Key
+	}
+	if command.GetCancelTasks() == nil && !m.state.MayAdoptData(m.state.FindTask(key.GetTenant(), key.GetRequestId())) {
+		return nil
+	}
+	if count := m.countCellsWithoutInventory(""); count > 0 {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and %d cells that may hold the task's outputs have sent no inventory", count)
+	}
+	return nil
+}
+
+// FinishRestore ends the reconciliation. Repair then fails the tasks whose checkpoint no cell holds.
+func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
+	if !m.state.IsReconciling() {
+		return &ledgerpb.Result{}
+	}
+	report := m.ReadRestoreReport()
+	report.CellsWithoutInventory = m.countCellsWithoutInventory("")
+	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
+	}
+	err := m.adoptListedVersions(now, report)
+	if err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	for _, object := range m.state.Objects() {
+		if task := m.state.Task(object.Id); m.hasLostEveryCopy(object, task) && m.needsResumePoint(task, false) {
+			addTaskName(report, &report.LostCheckpoints, task.Tenant, task.RequestId)
+			report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
+		}
+	}
+	report.FinishTime = toTimestamp(now)
+	transaction := m.committer.NewTransaction(now)
+	transaction.Settings = append(listReconciliationDeletions(m.state), encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
+	for cell := range m.state.Cells("") {
+		record := lifecycle.CopyCell(cell.Record)
+		// The cell may have been retired since the backup, so repair must not release other copies in favor of its own.
+		if record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && cell.TaskCount() == 0 {
+			record.Liveness = ledgerpb.Liveness_LIVENESS_LOST
+		}
+		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_NONE
+		transaction.Cells = append(transaction.Cells, record)
+	}
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+// countCellsWithoutInventory counts one cell for each platform of which none is known.
+func (m *Manager) countCellsWithoutInventory(exceptCell string) uint64 {
+	var count uint64
+	awaited := map[string]bool{}
+	for _, setting := range listSettings(m.state, awaitedPlatformPrefix) {
+		awaited[strings.TrimPrefix(setting.Key, awaitedPlatformPrefix)] = true
+	}
+	for cell := range m.state.Cells("") {
+		delete(awaited, cell.Record.Platform)
+		if cell.Record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && cell.Record.Name != exceptCell {
+			count++
+		}
+	}
+	return count + uint64(len(awaited))
+}
+
+func listSettings(state *ledger.State, prefix string) (settings []*ledgerpb.Setting) {
+	for setting := range state.Settings(prefix) {
+		if !strings.HasPrefix(setting.Key, prefix) {
+			break
+		}
+		settings = append(settings, setting)
+	}
+	return settings
+}
+
+// listReconciliationDeletions returns the records that delete the working data of a reconciliation.
+func listReconciliationDeletions(state *ledger.State) (deletions []*ledgerpb.Setting) {
+	for _, setting := range slices.Concat(listSettings(state, awaitedPlatformPrefix), listSettings(state, listedVersionsPrefix)) {
+		deletions = append(deletions, &ledgerpb.Setting{Key: setting.Key})
+	}
+	return deletions
+}
+
+// ReadRestoreReport returns the report of the last restore, which is empty if there was none.
+func (m *Manager) ReadRestoreReport() *umbrav1.RestoreReport {
+	report := &umbrav1.RestoreReport{}
+	_ = proto.Unmarshal(m.state.Setting(ledger.RestoreReportKey).GetValue(), report) // Only encodeSetting writes it.
+	return report
+}
+
+// decodeListedVersions returns the value of setting, which may be nil.
+func decodeListedVersions(setting *ledgerpb.Setting) *ledgerpb.ListedVersions {
+	listed := &ledgerpb.ListedVersions{}
+	_ = proto.Unmarshal(setting.GetValue(), listed) // Only encodeSetting writes it.
+	return listed
+}
+
+func encodeSetting(transaction *ledgerpb.Transaction, key string, message proto.Message) *ledgerpb.Setting {
+	// Encoding fails only on a string that is not UTF-8, and each has been decoded from protobuf.
+	value, _ := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	return &ledgerpb.Setting{Key: key, Value: value, Revision: transaction.Sequence}
+}
+
+func addTaskName(report *umbrav1.RestoreReport, names *[]*umbrav1.TaskName, tenant, requestID string) {
+	switch {
+	case slices.ContainsFunc(*names, matchTaskName(tenant, requestID)):
+	case len(*names) == maxReportedTaskCount:
+		report.Truncated = true
+	default:
+		*names = append(*names, &umbrav1.TaskName{Tenant: tenant, RequestId: requestID})
+	}
+}
+
+func matchTaskName(tenant, requestID string) func(*umbrav1.TaskName) bool {
+	return func(name *umbrav1.TaskName) bool { return name.RequestId == requestID && name.Tenant == tenant }
+}
+
+func toTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {
+	return timestamppb.New(time.UnixMilli(unixMilliseconds))
+}
