@@ -54,7 +54,7 @@ func (r *Replica) Poll(ctx context.Context, request *shardpb.WatchRequest) (*sha
 // isFollowingLog reports whether a new commit would reach this replica.
 func (r *Replica) isFollowingLog() bool {
 	status := r.group.Status()
-	return status.Leader != "" && status.RecoveryState == consensus.RecoveryActive && !status.Removed
+	return status.Leader != "" && status.RecoveryState == consensus.RecoveryActive && !status.Removed && (status.DiskHealthy || status.Ready)
 }
 
 // collectChanges advances result until it has a transaction.

@@ -232,7 +232,7 @@ func checkPebbleFormat(fs vfs.FS, directory string) error {
 // that depth and none is left behind (journal/store-writes.md).
 func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.config.FS,
+		FS:                          retryingFS{s.config.FS, s},
 		Lock:                        lock,
 		Comparer:                    newComparer(),
 		FormatMajorVersion:          pebble.FormatValueSeparation,

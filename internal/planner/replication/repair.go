@@ -126,7 +126,7 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	isWaiting := false
 	switch {
 	case m.state.IsReconciling():
-	case m.getExpiry(old) <= now:
+	case m.getExpiry(old) <= now && m.getExpiry(old) <= m.state.ComputeRetention(now).GetExpiryTime():
 		object.Deleted = true
 	case hasObsoleteState(old):
 		releaseState(object)
@@ -141,10 +141,15 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 		}
 		isWaiting = m.PlanReplicas(now, object, task)
 	}
-	if (len(transaction.Tasks) > 0 || !proto.Equal(object, old)) && m.committer.Commit(transaction) == nil {
+	// A pause of expiry begins only with a transaction.
+	startsPause := m.getExpiry(old) <= now && m.state.HasTimeGap(now)
+	if (len(transaction.Tasks) > 0 || !proto.Equal(object, old) || startsPause) && m.committer.Commit(transaction) == nil {
 		return
 	}
 	dueTime := m.getExpiry(old)
+	if dueTime <= now {
+		dueTime = max(dueTime, m.state.ComputeRetention(now).Expiry.GetPausedUntil())
+	}
 	if !isWaiting && !m.isFullyReplicated(old) || len(ledger.GetPoints(task)) > 0 && m.findUnderReplicatedPoint(old, task) != nil {
 		dueTime = min(dueTime, now+repairRetryDelay)
 	}

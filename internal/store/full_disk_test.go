@@ -1,0 +1,29 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestOpenWaitsForDiskSpace(t *testing.T) {
+	fs := vfs.NewMem()
+	f := openFixture(t, Config{FS: fs})
+	f.putTask("a", "task", pending)
+	f.close()
+	var writeCount atomic.Int64
+	fullFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") && writeCount.Add(1) <= 2 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+
+	if task := openFixture(t, Config{FS: fullFS}).findTask("a", "task"); task == nil || writeCount.Load() <= 2 {
+		t.Errorf("task = %v after %d writes of the MANIFEST, expected the task after two failed writes", task, writeCount.Load())
+	}
+}
