@@ -69,7 +69,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	}
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
-	c.store.Faults = a.Disk
+	c.store.Faults, c.store.OnDamage = a.Disk, c.suspectObject
 	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), inputBudget{c})
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		OpenInput: c.inputCache.OpenForPeer,
@@ -77,7 +77,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
-	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds()}
+	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
 	c.keepOrphanedLogs()
 	storedObjects, err := c.store.ListObjects()
 	for _, id := range storedObjects {

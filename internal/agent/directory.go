@@ -26,6 +26,7 @@ const (
 //	disk.json                  the format version, and the disk's identity
 //	exits.log                  the exits that the ledger may not show yet
 //	cells/CELL/probe           written and removed by a probe of the disk
+//	cells/CELL/scrubbed        the id of the object that the scrub read last
 //	cells/CELL/store/OBJECT/   the chunk store
 //	cells/CELL/jobs/TASK/      the directories of an instance; removed at each start
 type dataDirectory struct {

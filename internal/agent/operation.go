@@ -132,10 +132,7 @@ func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operatio
 }
 
 func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) (core.Result, error) {
-	chain := make([]checkpoint.Peer, len(operation.Cells))
-	for index, name := range operation.Cells {
-		chain[index].Name = name
-	}
+	chain := toPeers(operation.Cells)
 	if operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
@@ -173,10 +170,19 @@ func (c *cell) checkCopy(ctx context.Context, operation *core.Operation) error {
 		return err
 	}
 	c.releaseOlderVersions(ctx, operation)
-	if operation.Scrub {
-		return c.store.Scrub(ctx, id)
+	if !operation.Scrub {
+		return nil
 	}
-	return nil
+	err := c.store.ScrubVersions(ctx, id, getVersion(operation.Content))
+	if operation.SavesScrubPosition && ctx.Err() == nil {
+		c.saveScrubPosition(operation.ID)
+	}
+	return err
+}
+
+// suspectObject has the core scrub an object in which a read has met damage.
+func (c *cell) suspectObject(id checkpoint.ObjectID) {
+	c.applyInput(func(int64) { c.core.SuspectObject(uint64(id)) })
 }
 
 // releaseOlderVersions deletes what the operation's version, which is stored,
@@ -191,6 +197,9 @@ func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operati
 	err := c.releaseVersions(id, isReleased, func() error { return c.store.ReleaseBefore(ctx, id, version, retained) })
 	if operation.IsFinal && len(operation.Content.StateTree) == 0 {
 		err = errors.Join(err, c.store.ReleaseState(ctx, id))
+	}
+	if errors.Is(err, checkpoint.ErrCorrupt) {
+		c.suspectObject(id)
 	}
 	if err != nil && ctx.Err() == nil {
 		c.agent.Logger.Warn("release old versions", "cell", c.name, "id", id, "error", err)
@@ -210,22 +219,46 @@ func (c *cell) releaseVersions(id checkpoint.ObjectID, isReleased func(checkpoin
 
 // fetchCopy tries each holder in turn. Its error is checkpoint.ErrNotFound unless this cell is at fault.
 func (c *cell) fetchCopy(ctx context.Context, operation *core.Operation) error {
+	if operation.IsSalvage {
+		return c.salvageCopy(ctx, operation)
+	}
 	id := checkpoint.ObjectID(operation.ID)
 	failures := []error{fmt.Errorf("none of %d holders serves object %d: %w", len(operation.Cells), id, checkpoint.ErrNotFound)}
 	for _, holder := range operation.Cells {
 		snapshot, err := c.transport.Fetch(ctx, checkpoint.Peer{Name: holder}, id, getVersion(operation.Content), peer.ComputePriority(operation.Purpose, 0))
 		if err == nil {
-			err = matchSnapshot(snapshot, operation.Content)
+			err = c.acceptCopy(ctx, operation, snapshot)
 		}
-		if err == nil {
-			c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
-			c.releaseOlderVersions(ctx, operation)
-			return nil
-		}
-		if ctx.Err() != nil || errors.Is(err, checkpoint.ErrDiskFull) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, checkpoint.ErrDiskFull) {
 			return err
 		}
 		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
+}
+
+func (c *cell) salvageCopy(ctx context.Context, operation *core.Operation) error {
+	snapshot, err := c.transport.Salvage(ctx, toPeers(operation.Cells), checkpoint.ObjectID(operation.ID), getVersion(operation.Content), peer.ComputePriority(operation.Purpose, 0))
+	if err != nil {
+		return err
+	}
+	return c.acceptCopy(ctx, operation, snapshot)
+}
+
+// acceptCopy completes a fetch that has stored snapshot.
+func (c *cell) acceptCopy(ctx context.Context, operation *core.Operation, snapshot checkpoint.Snapshot) error {
+	if err := matchSnapshot(snapshot, operation.Content); err != nil {
+		return err
+	}
+	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+	c.releaseOlderVersions(ctx, operation)
+	return nil
+}
+
+func toPeers(cellNames []string) []checkpoint.Peer {
+	peers := make([]checkpoint.Peer, len(cellNames))
+	for index, name := range cellNames {
+		peers[index].Name = name
+	}
+	return peers
 }

@@ -244,6 +244,5 @@ func (o *object) storeChunks(ctx context.Context, state *Source, maxBytes int64)
 	if err := w.flush(); err != nil {
 		return 0, err
 	}
-	o.updateHealth(func(h *health) { h.isChecked = true })
 	return w.addedBytes, nil
 }

@@ -38,8 +38,7 @@ type object struct {
 
 // health is what the store remembers about an object after it has been closed.
 type health struct {
-	// isChecked is set once a large object's chunks have been read and checked.
-	isChecked bool
+	checked *checkedChunks
 	// corruptChunks are left out of the index, so that they are written again.
 	corruptChunks map[chunkPosition]bool
 }
@@ -180,7 +179,7 @@ func (o *object) updateHealth(update func(*health)) {
 		h = &health{}
 	}
 	update(h)
-	if h.isChecked || len(h.corruptChunks) > 0 {
+	if h.checked != nil || len(h.corruptChunks) > 0 {
 		s.health[o.id] = h
 	} else {
 		delete(s.health, o.id)

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -25,9 +26,17 @@ type storedTree struct {
 func (s *Store) openTree(id ObjectID, version Version, kind TreeKind) (*storedTree, error) {
 	o, stored, err := s.openVersion(id, version)
 	if err != nil {
-		return nil, err
+		return nil, s.reportDamage(id, err)
 	}
 	return &storedTree{object: o, manifest: stored.manifests[kind], entries: stored.manifests[kind].indexEntries()}, nil
+}
+
+// reportDamage calls OnDamage if err, which it returns, is [ErrCorrupt].
+func (s *Store) reportDamage(id ObjectID, err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		s.OnDamage(id)
+	}
+	return err
 }
 
 func (t *storedTree) close() { _ = t.object.close() }
@@ -101,7 +110,7 @@ func (t *storedTree) readRange(file *entry, offset int64) ([]byte, error) {
 		if next.offset <= offset {
 			data, err := t.object.readChunk(next.chunk, &t.scratch)
 			if err != nil {
-				return nil, err
+				return nil, t.object.store.reportDamage(t.object.id, err)
 			}
 			return data[offset-next.offset:], nil
 		}

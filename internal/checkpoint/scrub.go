@@ -13,16 +13,21 @@ import (
 // if any is damaged. The store then treats the damaged chunks as missing, so that
 // receiving or capturing the version again repairs it.
 func (s *Store) Scrub(ctx context.Context, id ObjectID) error {
+	versions, err := s.listVersions(id)
+	if err != nil {
+		return err
+	}
+	return s.ScrubVersions(ctx, id, versions...)
+}
+
+// ScrubVersions is Scrub for the given versions only.
+func (s *Store) ScrubVersions(ctx context.Context, id ObjectID, versions ...Version) error {
 	o, err := s.openObject(id)
 	if err != nil {
 		return err
 	}
 	defer o.close()
 	if err := o.evictFiles(); err != nil {
-		return err
-	}
-	versions, err := s.listVersions(id)
-	if err != nil {
 		return err
 	}
 	var records []*record

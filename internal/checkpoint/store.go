@@ -23,6 +23,8 @@ const versionSuffix = ".version"
 type Store struct {
 	// Faults may be replaced before the first use.
 	Faults DiskFaults
+	// OnDamage is called when the reader of a tree, here or on a peer, meets damage in this store. It too may be replaced before the first use.
+	OnDamage func(ObjectID)
 
 	// Every fsync and every read of stored data goes through these, which tests replace.
 	sync   durable.Syncer
@@ -44,7 +46,7 @@ type Store struct {
 // NewStore returns the store in directory, which is created on the first write.
 func NewStore(directory string) *Store {
 	return &Store{
-		Faults: noFaults{}, sync: (*os.File).Sync, readAt: (*os.File).ReadAt,
+		Faults: noFaults{}, OnDamage: func(ObjectID) {}, sync: (*os.File).Sync, readAt: (*os.File).ReadAt,
 		directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{},
 	}
 }

@@ -21,9 +21,7 @@ const (
 	// written to largeOpenPackCount packs at once.
 	largeOpenPackCount = 4
 	// A version of at most maxAlwaysCheckedBytes has all its chunks checked when
-	// it is written. A larger one has its new chunks checked, and the chunks that
-	// it shares with older versions only on the first write after a restart,
-	// since rereading gigabytes would dominate a move's pause. Scrub covers those.
+	// it is written. A larger one skips those in its object's checkedChunks.
 	maxAlwaysCheckedBytes = 64 << 20
 	// chunksPerCheck is the number of chunks that one worker looks for at a time.
 	chunksPerCheck = 32
@@ -32,12 +30,11 @@ const (
 // writer adds chunks to an object, and then commits a version that uses them.
 // Its methods, except flush, commit and close, are safe for concurrent use.
 type writer struct {
-	object         *object
-	isLarge        bool
-	checksExisting bool
-	// hasCheckedAll is set if the object had no chunk that this writer could leave unchecked.
-	hasCheckedAll bool
-	seals         errgroup.Group
+	object  *object
+	isLarge bool
+	// checked is nil unless isLarge is set.
+	checked *checkedChunks
+	seals   errgroup.Group
 	// openPacks holds the unsealed packs that no call is writing to. A nil element
 	// stands for one that has not been created.
 	openPacks chan *pack
@@ -53,14 +50,11 @@ type writer struct {
 // close it before the object.
 func (o *object) newWriter(versionBytes int64) *writer {
 	w := &writer{object: o, isLarge: versionBytes > maxAlwaysCheckedBytes, added: map[Digest]location{}}
-	o.mutex.Lock()
-	w.hasCheckedAll = len(o.index) == 0
-	o.mutex.Unlock()
-	o.updateHealth(func(h *health) { w.checksExisting = !w.isLarge || !h.isChecked })
 	w.seals.SetLimit(maxConcurrentSeals)
 	w.openPacks = make(chan *pack, 1)
 	if w.isLarge {
 		w.openPacks = make(chan *pack, largeOpenPackCount)
+		w.checked = o.getCheckedChunks()
 	}
 	for range cap(w.openPacks) {
 		w.openPacks <- nil
@@ -74,11 +68,14 @@ func (w *writer) hasChunk(c chunk, scratch *buffer) bool {
 		return true
 	}
 	stored, exists := w.object.findChunk(c.digest)
-	if !exists || !w.checksExisting {
+	if !exists || w.checked.contains(c.digest) {
 		return exists && stored.size == c.size
 	}
-	_, err := w.object.readChunk(c, scratch)
-	return err == nil
+	if _, err := w.object.readChunk(c, scratch); err != nil {
+		return false
+	}
+	w.checked.addChunks(c)
+	return true
 }
 
 // findMissingChunks returns the chunks that must be added, in the given order.
@@ -224,6 +221,7 @@ func (w *writer) startSeal(p *pack) {
 		err := p.seal()
 		if err == nil {
 			w.object.publishPack(p)
+			w.checked.addChunks(p.chunks...)
 			return nil
 		}
 		os.Remove(p.file.Name())
@@ -264,8 +262,8 @@ func (w *writer) commit(r *record) error {
 	if err := o.publishRecord(r, temporaryPath); err != nil {
 		return err
 	}
-	if w.isLarge && (w.hasCheckedAll || !r.IsPart()) {
-		o.updateHealth(func(h *health) { h.isChecked = true })
+	if !r.isPrecopy() {
+		o.updateHealth(func(h *health) { h.checked = nil })
 	}
 	return nil
 }

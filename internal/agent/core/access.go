@@ -83,9 +83,10 @@ func (c *Cell) EndPush(objectID uint64) {
 	c.queueObject(o)
 }
 
-// SuspectObject records that a read of the object has met corrupt data.
+// SuspectObject records that a read of the object has met corrupt data. It does
+// not restart a scrub in progress, which a reader that keeps retrying would never let finish.
 func (c *Cell) SuspectObject(objectID uint64) {
-	if o := c.findObject(objectID); o != nil {
+	if o := c.findObject(objectID); o != nil && (!o.isSuspect || o.operation == nil || !o.operation.Scrub) {
 		c.suspectObject(o)
 	}
 }

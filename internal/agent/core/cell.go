@@ -38,6 +38,8 @@ type Config struct {
 	Exits []*ledgerpb.ExitReport
 	// ScrubInterval is the time in which every copy is read once. Zero disables scrubbing.
 	ScrubInterval int64
+	// ScrubbedID is the object that the scrub of an earlier process read last, or 0.
+	ScrubbedID uint64
 }
 
 // Cell is the state of one cell's agent. It is not safe for concurrent use.
@@ -82,11 +84,12 @@ type Cell struct {
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
 func NewCell(config Config, effects Effects) *Cell {
 	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}, commitLimiter: commitLimiter{}}
-	c.store.scrubAt = Never
+	c.store.scrubAt, c.store.scrubbedID = Never, config.ScrubbedID
 	c.store.retryAt = Never
 	c.disk.probeAt = Never
 	for _, id := range config.StoredObjects {
-		c.getObject(id).isStored = true
+		o := c.getObject(id)
+		o.isStored, o.scrubbedAt = true, -config.ScrubInterval // The time of its last scrub is unknown.
 	}
 	for _, exit := range config.Exits {
 		c.getJob(exit.Instance.TaskId).restoreExit(exit)
@@ -241,7 +244,9 @@ type backoff struct {
 	retryAt      int64
 }
 
-func (b *backoff) recordFailure(now int64) {
-	b.retryAt = now + min(maxRetryDelay, int64(minRetryDelay)<<min(b.failureCount, 16))
+func (b *backoff) recordFailure(now int64) { b.recordFailureWithLimit(now, maxRetryDelay) }
+
+func (b *backoff) recordFailureWithLimit(now, maxDelay int64) {
+	b.retryAt = now + min(maxDelay, int64(minRetryDelay)<<min(b.failureCount, 16))
 	b.failureCount++
 }

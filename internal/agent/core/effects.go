@@ -108,8 +108,12 @@ type Operation struct {
 	// KeepsLogs tells a stop that the instance has ended without a final checkpoint or result, so that
 	// its logs stay with the object. It tells a deletion to leave those logs.
 	KeepsLogs bool
-	// Scrub makes a check read every chunk.
+	// Scrub makes a check read every chunk of Content.
 	Scrub bool
+	// SavesScrubPosition tells such a check to store ID as the Config.ScrubbedID of the next process.
+	SavesScrubPosition bool
+	// IsSalvage tells a fetch that the copies on Cells are damaged too, so that it must combine their chunks.
+	IsSalvage bool
 	// IsCounted tells a check that the ledger counts this copy, so that its absence is a loss.
 	IsCounted bool
 	// IsFinal tells a check or a fetch that no job will resume from Content.

@@ -12,6 +12,9 @@ import (
 // full schedule may cause thousands.
 const maxLocalOperations = 4
 
+// maxSalvageDelay bounds the time between two attempts to combine damaged copies. Each reads the whole local one.
+const maxSalvageDelay = 10 * 60_000
+
 // store is the cell's view of its chunk store.
 type store struct {
 	objects []*object // in order of id
@@ -147,7 +150,7 @@ func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
 		j.retry.retryAt = 0
 	}
 	if c.store.scrubAt == Never {
-		c.scheduleScrub()
+		c.scheduleScrub(firstScrubDelay)
 	}
 }
 
@@ -184,7 +187,7 @@ func (c *Cell) advanceObject(o *object) {
 	content := o.record.GetContent()
 	switch {
 	case o.operation != nil:
-		isObsolete := o.record == nil || !o.replica.GetFetching() || ledger.CompareVersions(content, o.operation.Content) != 0
+		isObsolete := o.replica == nil || o.replica.Fetching == o.operation.IsSalvage || ledger.CompareVersions(content, o.operation.Content) != 0
 		if o.operation.IsPoint {
 			isObsolete = !isSameContent(o.replica.GetFetchingPoint(), o.operation.Content)
 		}
@@ -210,8 +213,16 @@ func (c *Cell) advanceObject(o *object) {
 	case o.replica.GetFetching():
 		o.markStored()
 		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o, (*ledgerpb.Replica).GetVerified)})
+	case isFormerHolder(o.replica) && o.isStored:
+		// The planner admits a fetch only from a verified copy.
+		if holders := c.listHolders(o, isFormerHolder); len(holders) > 0 {
+			c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: holders, IsSalvage: true})
+		}
 	}
 }
+
+// isFormerHolder reports whether the replica may still have chunks of a copy that it has reported as lost.
+func isFormerHolder(replica *ledgerpb.Replica) bool { return replica.HadCopy && !replica.Verified }
 
 // reportCopy reports that the cell has verified or lost content. The report is repeated until a new record arrives.
 func (c *Cell) reportCopy(o *object, content *ledgerpb.Content, isVerified bool) {
@@ -275,6 +286,7 @@ func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	o.isCancelled = false
 	operation.DataBytes = o.record.GetReservedBytes()
 	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling() || operation.IsPoint && operation.Kind == OperationFetch
+	operation.SavesScrubPosition = operation.Scrub && o.id == c.store.scrubbedID
 	c.countOperation(operation, 1)
 	c.startOperation(operation)
 }
@@ -308,11 +320,15 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 		o.isSuspect = o.isSuspect || operation.IsCounted
 	case operation.Kind == OperationCheck && result.Status == StatusOK:
 		*check = versionCheck{operation.Content, true}
-		o.isSuspect = o.isSuspect && !operation.Scrub
+		// The check of the acknowledged version follows that of a point, and must be a scrub too.
+		isLastCheck := !operation.IsPoint || !ledger.HasData(o.record.GetContent()) || o.acknowledged.content != nil
+		o.isSuspect = o.isSuspect && (!operation.Scrub || !isLastCheck)
 	case operation.Kind == OperationFetch && result.Status == StatusOK && operation.IsPoint:
 		o.fetchedPoint, o.point = operation.Content, versionCheck{}
 	case operation.Kind == OperationFetch && result.Status == StatusOK:
 		*check = versionCheck{operation.Content, true}
+	case operation.IsSalvage && !o.isCancelled:
+		o.retry.recordFailureWithLimit(c.now, maxSalvageDelay)
 	case !o.isCancelled:
 		o.retry.recordFailure(c.now)
 		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
@@ -344,28 +360,4 @@ func (c *Cell) invalidateCheck(o *object) {
 		o.isCancelled = true
 	}
 	c.queueObject(o)
-}
-
-// scrubNextObject has one object scrubbed, in rotation.
-func (c *Cell) scrubNextObject() {
-	s := &c.store
-	if len(s.objects) > 0 {
-		index, _ := c.searchObjects(s.scrubbedID + 1)
-		o := s.objects[index%len(s.objects)]
-		s.scrubbedID = o.id
-		if o.hasVersion() && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
-			o.scrubbedAt = c.now
-			c.suspectObject(o)
-		}
-	}
-	c.scheduleScrub()
-}
-
-func (c *Cell) scheduleScrub() {
-	// The delay is capped, because it was computed for fewer objects than there may soon be.
-	const maxDelay = 60_000
-	c.store.scrubAt = Never
-	if count := int64(len(c.store.objects)); count > 0 && c.config.ScrubInterval > 0 {
-		c.store.scrubAt = c.now + min(maxDelay, max(1, c.config.ScrubInterval/count))
-	}
 }
