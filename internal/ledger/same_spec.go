@@ -37,6 +37,9 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 // normalizeSpec returns a copy of spec as this release would have converted its request.
 func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 	normalized := proto.CloneOf(spec)
+	for _, input := range normalized.GetInputs() {
+		input.Digest = ""
+	}
 	if spec.GetExec() != nil {
 		normalized.CheckpointMode = cmp.Or(GetCheckpointMode(spec), umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
 	}

@@ -87,15 +87,30 @@ func (s *taskService) extendReferences(ctx context.Context, task *ledgerpb.Task,
 	}
 	submit := &ledgerpb.SubmitCommand{Tenant: task.Tenant, Spec: proto.CloneOf(task.Spec)}
 	submit.Spec.Deadline = deadline
-	if err := applyPins(submit, s.pinArtifacts(ctx, submit)); isMissingInput(err) {
+	pins := s.pinArtifacts(ctx, submit)
+	if err := applyPins(submit, pins); isMissingInput(err) {
 		return 0, status.Errorf(codes.FailedPrecondition, "task %q was not changed: %s", task.RequestId, status.Convert(err).Message())
 	} else if err != nil {
 		return 0, err
 	}
-	for index, input := range submit.Spec.Inputs {
-		if !proto.Equal(input, task.Spec.Inputs[index]) {
-			return 0, status.Errorf(codes.FailedPrecondition, "task %q was not changed: its input %q was replaced by an artifact of another size or kind", task.RequestId, input.Artifact)
+	for input := range listArtifactInputs(task.Spec) {
+		if isInputReplaced(task, input, pins[artifactName{task.Tenant, input.Artifact}].artifact) {
+			return 0, status.Errorf(codes.FailedPrecondition, "task %q was not changed: its input %q was replaced by another artifact of that name", task.RequestId, input.Artifact)
 		}
 	}
 	return submit.SubmissionDeadline, nil
+}
+
+// isInputReplaced reports whether artifact may differ from the one with which task was submitted.
+func isInputReplaced(task *ledgerpb.Task, input *ledgerpb.Input, artifact *ledgerpb.Object) bool {
+	present := proto.CloneOf(input)
+	describeArtifact(present, artifact)
+	if !proto.Equal(present, input) {
+		return true
+	}
+	if input.Digest == "" {
+		// An artifact can be deleted only after the task has finished.
+		return task.FinishedAt != 0 && artifact.CreatedAt > task.SubmittedAt
+	}
+	return input.Digest != artifact.Digest
 }

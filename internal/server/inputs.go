@@ -22,6 +22,7 @@ type artifactPin struct {
 	until              int64
 	artifact           *ledgerpb.Object
 	submissionDeadline int64
+	digest             string
 	err                error
 }
 
@@ -73,6 +74,10 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 			if s.isUpgraded() {
 				pin.submissionDeadline = object.GetSubmissionDeadline()
 			}
+			// An older leader would take a retry with a digest for another spec.
+			if s.hasVersion3() {
+				pin.digest = object.GetDigest()
+			}
 			return nil
 		})
 	}
@@ -85,6 +90,7 @@ func applyPins(submit *ledgerpb.SubmitCommand, pins map[artifactName]*artifactPi
 	for input := range listArtifactInputs(submit.Spec) {
 		pin := pins[artifactName{submit.Tenant, input.Artifact}]
 		describeArtifact(input, pin.artifact)
+		input.Digest = pin.digest
 		err = cmp.Or(err, pin.err)
 		submit.SubmissionDeadline = min(cmp.Or(submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
 	}

@@ -985,6 +985,8 @@ type Input struct {
 	// In place of artifact, a request ID of the same tenant.
 	Task string    `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
 	Form InputForm `protobuf:"varint,5,opt,name=form,proto3,enum=umbra.ledger.InputForm" json:"form,omitempty"`
+	// The Object.digest that artifact had at the submission. Empty before version 3 of the directory.
+	Digest string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The ledger id of task, and so of its object, on the same shard.
 	TaskId        uint64 `protobuf:"varint,60,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1054,6 +1056,13 @@ func (x *Input) GetForm() InputForm {
 		return x.Form
 	}
 	return InputForm_INPUT_FORM_AS_STORED
+}
+
+func (x *Input) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
 }
 
 func (x *Input) GetTaskId() uint64 {
@@ -4215,14 +4224,15 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Ciphertext\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04task\x18\x04 \x01(\tR\x04task\x12+\n" +
-	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12\x17\n" +
+	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x17\n" +
 	"\atask_id\x18< \x01(\x04R\x06taskId\"o\n" +
 	"\x05Usage\x12\x19\n" +
 	"\bcpu_time\x18\x01 \x01(\x03R\acpuTime\x12*\n" +
