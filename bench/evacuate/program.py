@@ -149,7 +149,7 @@ class Memory:
 state = {"array": Array, "tiles": Tiles, "log": Log, "database": Database, "memory": Memory}[KIND]()
 clock = os.open("clock", os.O_RDWR | os.O_CREAT)
 saved_time = os.read(clock, 8)
-if os.environ["UMBRA_EPOCH"] == "1":
+if KIND == "memory" or os.environ["UMBRA_EPOCH"] == "1":
     state.fill()
     print("ready", flush=True)
 elif not saved_time:

@@ -238,13 +238,6 @@ func (w *workspace) GetTask() *ledgerpb.Task {
 	return cmp.Or(w.cell.core.FindTask(w.taskID), w.job.Task)
 }
 
-// GetLedgerTime implements driver.Host.
-func (w *workspace) GetLedgerTime() int64 {
-	w.cell.mutex.Lock()
-	defer w.cell.mutex.Unlock()
-	return w.cell.core.ToLedgerTime(w.cell.agent.getTime())
-}
-
 // NotifyEnd implements driver.Host.
 func (w *workspace) NotifyEnd() {
 	c := w.cell

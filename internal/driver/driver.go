@@ -103,8 +103,6 @@ type Host interface {
 	GetLeaseExpiry() time.Time
 	// GetTask returns the task's present record, whose spec an update may have changed since the start.
 	GetTask() *ledgerpb.Task
-	// GetLedgerTime returns the time of the spec's deadline, in Unix milliseconds. The host's wall clock may be wrong.
-	GetLedgerTime() int64
 	// NotifyEnd reports that the job's command has ended, and that NotifyExit will follow. The
 	// driver calls it at the latest before a Pause that finds so returns. It may be repeated, and does not block.
 	NotifyEnd()
@@ -178,8 +176,6 @@ type Usage struct {
 	CPUTime time.Duration
 	// PeakMemoryBytes is the highest sample of the memory that the task's memory_bytes bounds.
 	PeakMemoryBytes int64
-	// EngineTime is the part of CPUTime that the kernel of process mode has taken.
-	EngineTime time.Duration
 	// PrecedesGrant is set if the present power share and core limit had not taken effect at this measurement.
 	PrecedesGrant bool
 }

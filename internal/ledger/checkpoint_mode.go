@@ -45,16 +45,14 @@ const (
 	ProcessFilesDirectory = "files"
 	// ImageOverheadBytes is what an image may hold beyond the job's memory_bytes.
 	ImageOverheadBytes = 32 << 20
-	// rerunMargin, in milliseconds, allows for a restart and for the planner's own margins.
-	rerunMargin = 30_000
 )
 
-// HasProcessLayout reports whether the task was admitted in process mode. Its state tree keeps that layout if it leaves the mode.
+// HasProcessLayout reports whether the task was admitted in process mode. Its state tree keeps that layout if it has left the mode.
 func HasProcessLayout(spec *ledgerpb.Spec) bool {
 	return spec.GetCheckpointMode() == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
 }
 
-// GetPresentMode is GetCheckpointMode, except for a task that has left process mode.
+// GetPresentMode is GetCheckpointMode, except for a task that an earlier release has taken out of process mode.
 func GetPresentMode(task *ledgerpb.Task) umbrav1.CheckpointMode {
 	if task.EngineFault.GetLeavesEngine() {
 		return umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
@@ -74,11 +72,6 @@ func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
 		return spec.StateBytes + spec.MemoryBytes + ImageOverheadBytes
 	}
 	return spec.StateBytes
-}
-
-// ComputeLastRerunTime returns the last time at which a job can begin its whole duration, and half as much again, and meet its deadline.
-func ComputeLastRerunTime(spec *ledgerpb.Spec) int64 {
-	return spec.Deadline - spec.Duration - spec.Duration/2 - rerunMargin
 }
 
 // CanRestoreImages reports whether a cell with the engine target, which may be nil, can restore what one with origin has saved.

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -101,6 +102,10 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		// No variable can hold a NUL, which a request ID may have.
 		jobapi.TaskIDVariable: strings.ReplaceAll(job.Task.RequestId, "\x00", "%00"),
 	})
+	// A restored process would keep the epoch of a fenced instance. A job that did not declare the mode may require the variable.
+	if ledger.HasProcessLayout(spec) && !spec.IsModeDefault {
+		delete(variables, jobapi.EpochVariable)
+	}
 	if element := spec.Array; element != nil {
 		variables[jobapi.ArrayIndexVariable] = fmt.Sprint(element.Index)
 		variables[jobapi.ArraySizeVariable] = fmt.Sprint(element.Size)

@@ -197,7 +197,7 @@ func (e *engine) runTrialInstance(ctx context.Context, directory string, isResto
 	} else {
 		_, _ = output.Read(make([]byte, 1))
 		err = trial.Pause(ctx)
-		err = errors.Join(err, image.save(ctx, trial, false))
+		err = errors.Join(err, image.save(ctx, trial))
 	}
 	if trial.HasFailed() {
 		return "", fmt.Errorf("it exited with status %d: %s", trial.Wait().Code, trial.Wait().Failure)

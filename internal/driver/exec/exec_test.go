@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,9 +53,6 @@ func runJobHelper(action string, arguments []string) error {
 	case "epoch":
 		epoch, err := client.GetEpoch(context.Background())
 		fmt.Println(epoch)
-		return err
-	case "splice": // The engine lacks the call.
-		_, err := unix.Vmsplice(1, []unix.Iovec{{}}, 0)
 		return err
 	case "dial":
 		_, err := net.Dial("tcp", arguments[0])
@@ -160,18 +156,13 @@ type testJob struct {
 	// onCheckpoint, if set, is called during the pause of each requested checkpoint.
 	onCheckpoint            func()
 	allowsInconsistentCalls atomic.Bool
-	updatedSpec             atomic.Pointer[ledgerpb.Spec]
 }
 
 func (j *testJob) NotifyEnd() { j.hasEnded.Store(true) }
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
-func (j *testJob) GetTask() *ledgerpb.Task {
-	return ledger.ReplaceSpec(j.Task, cmp.Or(j.updatedSpec.Load(), j.Task.Spec))
-}
-
-func (*testJob) GetLedgerTime() int64 { return time.Now().UnixMilli() }
+func (j *testJob) GetTask() *ledgerpb.Task { return j.Task }
 
 func (j *testJob) GetLeaseExpiry() time.Time {
 	return time.Now().Add(time.Minute)

@@ -14,9 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
@@ -56,8 +54,6 @@ type imageManifest struct {
 	IsOptional bool `json:"is_optional"`
 	// MemoryExtents only makes a restore quicker. See sandbox.Engine.
 	MemoryExtents []sandbox.Extent `json:"memory_extents,omitempty"`
-	// MaxWallTime is the latest time, in Unix milliseconds, that the wall clock has shown the job on any cell.
-	MaxWallTime int64 `json:"max_wall_time"`
 }
 
 // image is the directory driver.ImageDirectoryName of one instance.
@@ -69,8 +65,7 @@ type image struct {
 	// memoryBytes is the size of the job's memory at the last call of storeRunningPages.
 	memoryBytes int64
 	// isRestored is set if the instance began with an image.
-	isRestored  bool
-	maxWallTime atomic.Int64
+	isRestored bool
 }
 
 // locateWorkingDirectory returns the job's working directory within the state tree of process mode.
@@ -98,7 +93,7 @@ func removeImage(stateDirectory, scratchDirectory string) error {
 func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbox.Spec) (*image, error) {
 	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
 	i := &image{directory: directory, maxBytes: 2 * (spec.MemoryBytes + ledger.ImageOverheadBytes)}
-	i.forgetPages()
+	i.pages = pagestore.New(filepath.Join(directory, pagesDirectoryName))
 	spec.StateDirectory = locateWorkingDirectory(stateDirectory)
 	spec.Engine = &sandbox.Engine{
 		Path: e.path, MailboxDirectory: filepath.Join(stateDirectory, mailboxDirectoryName), MaxBodyBytes: computeOutputQuota(spec.StorageBytes),
@@ -113,20 +108,8 @@ func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbo
 		i.manifest, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory)
 		spec.Engine.MemoryExtents = i.manifest.MemoryExtents
 	}
-	i.maxWallTime.Store(i.manifest.MaxWallTime)
 	spec.Executable = e.getExecutablePath(i.manifest.Executable)
 	return i, errors.Join(err, os.MkdirAll(spec.StateDirectory, 0o700), os.MkdirAll(spec.Engine.MailboxDirectory, 0o700))
-}
-
-// observeWallClock updates and returns the next manifest's MaxWallTime.
-func (i *image) observeWallClock() int64 {
-	previous := i.maxWallTime.Load()
-	i.maxWallTime.CompareAndSwap(previous, max(previous, time.Now().UnixMilli())) // fails only if another call has just done so
-	return i.maxWallTime.Load()
-}
-
-func (i *image) forgetPages() {
-	i.pages = pagestore.New(filepath.Join(i.directory, pagesDirectoryName))
 }
 
 // unpackImage writes the files that the engine restores from to targetDirectory. It is quicker if that holds an earlier image.
@@ -199,7 +182,7 @@ func (i *image) storeRunningPages(running *sandbox.Sandbox) {
 }
 
 // save replaces the image with one of paused. After an error the directory holds no valid image.
-func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bool) error {
+func (i *image) save(ctx context.Context, paused *sandbox.Sandbox) error {
 	if err := os.MkdirAll(i.directory, 0o700); err != nil {
 		return err
 	}
@@ -208,8 +191,7 @@ func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bo
 	}
 	i.manifest.MemoryExtents = listLargeExtents(paused)
 	links, err := paused.ListSystemFiles()
-	i.manifest.SystemFiles, i.manifest.IsOptional = map[string]uint64{}, isOptional
-	i.manifest.MaxWallTime = i.observeWallClock()
+	i.manifest.SystemFiles, i.manifest.IsOptional = map[string]uint64{}, false
 	for path, link := range links {
 		digest, digestErr := getFileDigest(link)
 		i.manifest.SystemFiles[path], err = digest, cmp.Or(err, digestErr)

@@ -107,8 +107,6 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 	go i.awaitExit()
 	if imageErr != nil {
 		i.killWithExit(newEngineExit(&ledgerpb.EngineFault{Reason: imageErr.Error(), IsRestoreFailure: true}))
-	} else if i.process != nil {
-		go i.guardDeadline()
 	}
 	return i, nil
 }
@@ -142,12 +140,6 @@ func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err err
 func (i *instance) applyShare(share float64, isHeld bool) {
 	i.sandbox.SetHeld(isHeld)
 	i.sandbox.SetShare(share)
-	if isHeld {
-		share = 0
-	}
-	if i.process != nil {
-		i.process.recordShare(share)
-	}
 }
 
 // releaseResources waits for the last writes to the result directory.

@@ -180,13 +180,6 @@ func (s *outputSet) compareWithExisting(output *umbrav1.Output) error {
 	return err
 }
 
-// isEmpty reports whether no version can hold an output.
-func (s *outputSet) isEmpty() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.totalCount == len(s.staged)
-}
-
 func (s *outputSet) takeStaged() []*umbrav1.Output {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

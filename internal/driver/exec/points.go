@@ -54,12 +54,6 @@ func (p *consistentPoints) setShare(share float64) {
 	p.updateShare()
 }
 
-func (p *consistentPoints) reapplyShare() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.updateShare()
-}
-
 func (p *consistentPoints) isInRequest() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -28,23 +28,12 @@ const (
 type processMode struct {
 	engineID uint64
 	image    *image
-	// isDefault is set if the task declared no mode. Its job then is also correct in explicit mode.
-	isDefault bool
 
 	mutex sync.Mutex
 	// saved and failure are as of the last pause. failureCount counts the pauses with a failure.
 	saved        *ledgerpb.Image
 	failure      string
 	failureCount int
-	// isResumePointOptional is set if the last consistent state needs no image.
-	isResumePointOptional bool
-	hasCalled             bool
-	// leavingReason is set if the job is to leave the engine after its next call.
-	leavingReason string
-	// runTime is how long the job had power until shareChangedAt, and saveTime how long its saves took.
-	share             float64
-	shareChangedAt    time.Time
-	runTime, saveTime time.Duration
 }
 
 // prepareProcessMode adapts spec to a task in process mode, and returns nil if the job is to run without the engine.
@@ -53,7 +42,7 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 	if !ledger.HasProcessLayout(task.Spec) {
 		return nil, nil
 	}
-	if ledger.GetPresentMode(task) != umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS {
+	if ledger.GetPresentMode(task) != umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS { // An earlier release has taken the job out of the engine.
 		spec.StateDirectory = locateWorkingDirectory(job.StateDirectory)
 		if manifest, err := readManifest(job.StateDirectory); !manifest.IsOptional && !errors.Is(err, fs.ErrNotExist) {
 			return nil, errors.New("the job has left process mode, and its checkpoint needs its image")
@@ -64,20 +53,7 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 		return nil, fmt.Errorf("%w: process mode is unavailable: %w", driver.ErrHostFault, d.engineErr)
 	}
 	opened, err := d.engine.openImage(job.StateDirectory, job.ScratchDirectory, spec)
-	return &processMode{
-		engineID: d.engine.Id, image: opened, isDefault: task.Spec.IsModeDefault,
-		isResumePointOptional: opened.manifest.IsOptional || !opened.isRestored,
-	}, err
-}
-
-func (p *processMode) recordShare(share float64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	if p.share > 0 {
-		p.runTime += time.Duration(p.share * float64(now.Sub(p.shareChangedAt)))
-	}
-	p.share, p.shareChangedAt = share, now
+	return &processMode{engineID: d.engine.Id, image: opened}, err
 }
 
 // PrepareStart implements [driver.Preparing].
@@ -96,32 +72,19 @@ func (i *instance) PrepareImage() {
 
 // saveImage completes a pause, and reports whether the job can resume from the state directory.
 func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
-	p, startedAt := i.process, time.Now()
-	var isOptional bool
-	var err error
-	for attempt := 1; ; attempt++ {
-		if !i.sandbox.IsEngineRunning() {
-			p.recordSave(nil, "", 0)
+	p := i.process
+	for attempt := 1; i.sandbox.IsEngineRunning(); attempt++ {
+		err := p.image.save(ctx, i.sandbox)
+		if err == nil {
+			p.recordSave(&ledgerpb.Image{EngineId: p.engineID}, "")
+			return true
+		}
+		if attempt == maxSaveAttempts || driver.IsExhaustion(err) || i.points.isInRequest() || i.resumeForRetry(ctx) != nil {
+			p.recordSave(nil, "the job's processes could not be saved: "+err.Error())
 			return false
 		}
-		isOptional = p.isDefault && i.points.isInRequest()
-		err = p.image.save(ctx, i.sandbox, isOptional)
-		if err == nil || attempt == maxSaveAttempts || driver.IsExhaustion(err) || i.points.isInRequest() || i.resumeForRetry(ctx) != nil {
-			break
-		}
 	}
-	if err == nil {
-		p.recordSave(&ledgerpb.Image{EngineId: p.engineID, IsOptional: isOptional}, "", time.Since(startedAt))
-		return true
-	}
-	failure := "the job's processes could not be saved: " + err.Error()
-	// The files are a state that the job has chosen. A later image starts a new directory.
-	if isOptional && os.RemoveAll(p.image.directory) == nil {
-		p.image.forgetPages()
-		p.recordSave(&ledgerpb.Image{IsOptional: true}, failure, time.Since(startedAt))
-		return true
-	}
-	p.recordSave(nil, failure, time.Since(startedAt))
+	p.recordSave(nil, "")
 	return false
 }
 
@@ -131,14 +94,11 @@ func (i *instance) resumeForRetry(ctx context.Context) error {
 	return i.sandbox.Pause(ctx)
 }
 
-func (p *processMode) recordSave(saved *ledgerpb.Image, failure string, duration time.Duration) {
+func (p *processMode) recordSave(saved *ledgerpb.Image, failure string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.saved, p.failure = saved, failure
-	p.saveTime += duration
-	if saved != nil {
-		p.isResumePointOptional = saved.IsOptional
-	} else if failure != "" {
+	if failure != "" {
 		p.failureCount++
 	}
 }
@@ -164,7 +124,6 @@ func (i *instance) commitImage(ctx context.Context) error {
 		return err
 	}
 	p.mutex.Lock()
-	p.hasCalled = true
 	failureCount := p.failureCount
 	p.mutex.Unlock()
 	if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
@@ -172,11 +131,8 @@ func (i *instance) commitImage(ctx context.Context) error {
 		return err
 	}
 	p.mutex.Lock()
-	leavingReason, failure, hasFailed := p.leavingReason, p.failure, p.failureCount > failureCount
+	failure, hasFailed := p.failure, p.failureCount > failureCount
 	p.mutex.Unlock()
-	if leavingReason != "" {
-		i.killWithExit(newEngineExit(&ledgerpb.EngineFault{Reason: leavingReason, LeavesEngine: true}))
-	}
 	i.points.endRequest()
 	if hasFailed {
 		return fmt.Errorf("nothing was committed: %s", failure)
@@ -189,28 +145,14 @@ func newEngineExit(fault *ledgerpb.EngineFault) driver.Exit {
 	return driver.Exit{Interrupted: true, Failure: fault.Reason, EngineFault: fault}
 }
 
-// canDisableEngine reports whether the job could continue in explicit mode without repeating a committed output.
-func (i *instance) canDisableEngine() bool {
-	p := i.process
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.isDefault && (p.isResumePointOptional || i.outputs.isEmpty())
-}
-
-// findEngineFault returns the fault of a job that the engine has or may have ended, or nil.
+// findEngineFault returns the fault of a job that the engine has ended, or nil.
 func (i *instance) findEngineFault(ended sandbox.Exit) *ledgerpb.EngineFault {
 	switch {
 	case i.process == nil:
 	case ended.IsLaunchFault && i.process.image.isRestored:
 		return &ledgerpb.EngineFault{Reason: fmt.Sprintf("%v: %s", errImageRejected, ended.Failure), IsRestoreFailure: true}
 	case ended.IsEngineFault:
-		return &ledgerpb.EngineFault{Reason: ended.Failure, LeavesEngine: i.canDisableEngine()}
-	case !i.canDisableEngine():
-	case ended.IsOverMemory:
-		return &ledgerpb.EngineFault{Reason: "in process mode " + ended.Failure, LeavesEngine: true}
-	case ended.UnsupportedCalls != "":
-		reason := fmt.Sprintf("the job exited with exit_code=%d after system calls that process mode lacks: %.200s", ended.Code, ended.UnsupportedCalls)
-		return &ledgerpb.EngineFault{Reason: reason, LeavesEngine: true}
+		return &ledgerpb.EngineFault{Reason: ended.Failure}
 	}
 	return nil
 }

@@ -50,10 +50,6 @@ func (j *testJob) startWithEngine() {
 	j.start(d)
 }
 
-func withDefaultMode(spec *ledgerpb.Spec) {
-	spec.IsModeDefault, spec.Deadline = true, time.Now().Add(time.Hour).UnixMilli()
-}
-
 // copyPaused returns an unstarted job of the next epoch, with copies of the directories that a checkpoint holds.
 func (j *testJob) copyPaused() *testJob {
 	j.t.Helper()
@@ -90,12 +86,12 @@ func (j *testJob) createFile(name string) {
 	require.NoError(j.t, os.WriteFile(filepath.Join(j.StateDirectory, ledger.ProcessFilesDirectory, name), nil, 0o644))
 }
 
-func (j *testJob) requireEngineFault(text string, isRestoreFailure, leavesEngine bool) {
+func (j *testJob) requireRestoreFailure(text string) {
 	j.t.Helper()
 	exit := <-j.exits
 	fault := exit.EngineFault
-	if !exit.Interrupted || !strings.Contains(fault.GetReason(), text) || fault.IsRestoreFailure != isRestoreFailure || fault.LeavesEngine != leavesEngine {
-		j.t.Fatalf("exit = %+v, stderr = %q; expected a fault with %q, is_restore_failure=%t, leaves_engine=%t", exit, j.readLog(joblog.Stderr), text, isRestoreFailure, leavesEngine)
+	if !exit.Interrupted || !strings.Contains(fault.GetReason(), text) || !fault.IsRestoreFailure {
+		j.t.Fatalf("exit = %+v, stderr = %q; expected a restore failure with %q", exit, j.readLog(joblog.Stderr), text)
 	}
 }
 
@@ -103,7 +99,7 @@ const awaitFileScript = "; echo waiting; until [ -e go ]; do sleep 0.01; done; "
 
 func TestEngineShowsTheSameEnvironment(t *testing.T) {
 	t.Parallel()
-	const script = `echo $GREETING $UMBRA_EPOCH $PWD $(cat $UMBRA_INPUT_DIR/input) $(id) $(hostname) $(ls -A /tmp /umbra/state) $(cat)
+	const script = `echo $GREETING $(umbra epoch) $PWD $(cat $UMBRA_INPUT_DIR/input) $(id) $(hostname) $(ls -A /tmp /umbra/state) $(cat)
 		echo a > a; ln a b; echo b >> a; cat b; stat -c '%U %a %h' b; mkfifo fifo; echo piped > fifo & cat fifo
 		for path in /file /usr/file /etc/passwd $UMBRA_INPUT_DIR/input /umbra/bin/umbra; do touch $path 2>/dev/null && echo wrote $path; done
 		sh -c 'kill $$' || echo $?; echo problem > /dev/stderr; exit 7`
@@ -126,13 +122,13 @@ func TestEngineReportsACommandThatCannotStart(t *testing.T) {
 
 func TestRestoredJobKeepsItsMemoryDescriptorsAndTemporaryFiles(t *testing.T) {
 	t.Parallel()
-	first := startProcessScript(t, `secret=$$.$(date +%N); echo $secret > /tmp/secret; exec 3> log 4< /tmp/secret; rm /tmp/secret; echo before >&3`+
-		awaitFileScript+`read saved <&4; [ $saved = $secret ]; echo after >&3; echo $(cat log) $UMBRA_EPOCH $(umbra epoch)`,
+	first := startProcessScript(t, `epoch=$(umbra epoch); secret=$$.$(date +%N); echo $secret > /tmp/secret; exec 3> log 4< /tmp/secret; rm /tmp/secret; echo before >&3`+
+		awaitFileScript+`read saved <&4; [ $saved = $secret ]; echo after >&3; echo $(cat log) $epoch $(umbra epoch)`,
 		func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"log"} })
 	first.waitForOutput("waiting")
 	second := first.saveAndStop()
 	second.startWithEngine()
-	require.WaitUntil(t, "the engine runs", func() bool { usage, _ := second.Instance.(driver.Metered).GetUsage(); return usage.EngineTime > 0 })
+	require.WaitUntil(t, "the engine runs", second.Instance.(*instance).sandbox.IsEngineRunning)
 	third := second.saveAndStop()
 	third.createFile("go")
 
@@ -232,19 +228,6 @@ func TestFailedSaveLeavesNoStateAndCommitsNothing(t *testing.T) {
 	}
 }
 
-func TestCallOfAJobWithoutADeclaredModeNeedsNoImage(t *testing.T) {
-	t.Parallel()
-	first := startProcessScript(t, "cat state 2>/dev/null && exit; echo saved > state; "+holdRemovedFileScript+"; umbra checkpoint", withDefaultMode)
-	<-first.checkpoints
-	first.requireSuccess()
-	second := first.copyPaused()
-	second.startWithEngine()
-	second.requireSuccess()
-	if stdout := second.readLog(joblog.Stdout); stdout != "saved\n" {
-		t.Errorf("stdout = %q, expected a new start with the files of the call", stdout)
-	}
-}
-
 func TestUnusableImageIsReportedAndNeverRun(t *testing.T) {
 	t.Parallel()
 	first := startProcessScript(t, "echo started >> starts"+awaitFileScript)
@@ -275,40 +258,11 @@ func TestUnusableImageIsReportedAndNeverRun(t *testing.T) {
 		j := first.copyPaused()
 		require.NoError(t, damage(filepath.Join(j.StateDirectory, driver.ImageDirectoryName)))
 		j.startWithEngine()
-		j.requireEngineFault(expected, true, false)
+		j.requireRestoreFailure(expected)
 		if starts := j.readState("files/starts"); starts != "started\n" {
 			t.Errorf("%s: the command ran again on the image's files: %q", expected, starts)
 		}
 	}
-}
-
-func TestJobWithoutADeclaredModeLeavesAnEngineThatMayFailIt(t *testing.T) {
-	t.Parallel()
-	startProcessScript(t, "umbra allocate", withDefaultMode, func(spec *ledgerpb.Spec) { spec.MemoryBytes = 100 << 20 }).requireEngineFault("memory_bytes", false, true)
-	startProcessScript(t, "umbra splice", withDefaultMode).requireEngineFault("vmsplice", false, true)
-	if exit := <-startProcessScript(t, "ls -l /usr | sort | xz > file; umbra epoch; exit 3", withDefaultMode).exits; exit != (driver.Exit{Code: 3}) {
-		t.Errorf("exit = %+v, expected the job's own failure", exit)
-	}
-	startProcessScript(t, "dd if=/dev/zero of=/dev/null bs=1", withDefaultMode, withLastRerunIn(2*time.Second)).requireEngineFault("deadline", false, true)
-}
-
-func withLastRerunIn(delay time.Duration) func(*ledgerpb.Spec) {
-	return func(spec *ledgerpb.Spec) {
-		spec.Deadline -= ledger.ComputeLastRerunTime(spec) - time.Now().Add(delay).UnixMilli()
-	}
-}
-
-func TestSleepingJobLeavesTheEngineIfItsClockHasGoneBack(t *testing.T) {
-	t.Parallel()
-	const script = "echo up; sleep 1000"
-	first := startProcessScript(t, script, withDefaultMode)
-	first.waitForOutput("up")
-	first.Instance.(*instance).process.image.maxWallTime.Store(time.Now().Add(1000 * time.Hour).UnixMilli())
-	second := first.saveAndStop()
-	second.startWithEngine()
-	require.WaitUntil(t, "the job is restored", second.Instance.(*instance).sandbox.IsEngineRunning)
-	second.updatedSpec.Store(newLedgerSpec(script, withDefaultMode, withLastRerunIn(0)))
-	second.requireEngineFault("wall clock has gone back", false, true)
 }
 
 func TestSuspensionStopsALaunchOfTheEngine(t *testing.T) {
@@ -377,39 +331,31 @@ func TestKernelOfASuspendedJobIsStoppedExceptForASave(t *testing.T) {
 	j.requireSuccess()
 }
 
-func TestEngineFollowsAnUpdatedDeadline(t *testing.T) {
+func TestJobThatGotProcessModeByDefaultKeepsTheEngine(t *testing.T) {
 	t.Parallel()
-	const script = "dd if=/dev/zero of=/dev/null bs=1"
-	j := newTestJob(t, &ledgerpb.Task{Spec: newLedgerSpec(script, withDefaultMode, withLastRerunIn(time.Second)), Epoch: 3})
-	j.Task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
-	j.updatedSpec.Store(newLedgerSpec(script, withDefaultMode))
-	j.startWithEngine()
-	select {
-	case exit := <-j.exits:
-		t.Fatalf("exit = %+v, expected none after the deadline was extended", exit)
-	case <-time.After(3 * time.Second):
+	j := startProcessScript(t, "umbra allocate", func(spec *ledgerpb.Spec) { spec.IsModeDefault, spec.MemoryBytes = true, 100<<20 })
+	if exit := <-j.exits; exit.EngineFault != nil || !strings.Contains(exit.Failure, "memory_bytes") {
+		t.Errorf("exit = %+v, expected the job's own failure", exit)
 	}
-	j.updatedSpec.Store(newLedgerSpec(script, withDefaultMode, withLastRerunIn(0)))
-	j.requireEngineFault("deadline", false, true)
 }
 
-func TestJobThatHasLeftTheEngineStartsFromItsLastCall(t *testing.T) {
+// An earlier release saved a call without an image if it had to, and took jobs out of the engine.
+func TestJobStartsFromTheFilesThatAnEarlierReleaseSavedAtACall(t *testing.T) {
 	t.Parallel()
-	copies := make(chan *testJob, 1)
-	first := startProcessScript(t, "cat state 2>/dev/null && exit; echo saved > state"+awaitFileScript+"umbra checkpoint", withDefaultMode)
+	first := startProcessScript(t, "cat state 2>/dev/null && exit; echo saved > state"+awaitFileScript)
 	first.waitForOutput("waiting")
 	first.pause()
-	betweenCalls := first.copyPaused()
-	first.onCheckpoint = func() { copies <- first.copyPaused() }
-	first.createFile("go")
-	first.Resume()
-	atCall := <-copies
+	withoutImage, atCall, betweenCalls := first.copyPaused(), first.copyPaused(), first.copyPaused()
+	require.NoError(t, os.RemoveAll(filepath.Join(withoutImage.StateDirectory, driver.ImageDirectoryName)))
+	require.NoError(t, os.WriteFile(filepath.Join(atCall.StateDirectory, driver.ImageDirectoryName, manifestFileName), []byte(`{"is_optional":true}`), 0o600))
 	atCall.Task.EngineFault = &ledgerpb.EngineFault{Reason: "too slow", LeavesEngine: true}
 	betweenCalls.Task.EngineFault = atCall.Task.EngineFault
 
+	withoutImage.startWithEngine()
 	atCall.startWithEngine()
 	_, err := require.Value(getEngineDriver()).Start(t.Context(), betweenCalls.Job)
 
+	require.NoError(t, withoutImage.checkLastLine("saved"))
 	atCall.requireSuccess()
 	if stdout, stderr := atCall.readLog(joblog.Stdout), atCall.readLog(joblog.Stderr); stdout != "saved\n" || stderr != "umbra: too slow\n" || err == nil {
 		t.Errorf("stdout = %q, stderr = %q; error of a start from files between calls = %v", stdout, stderr, err)

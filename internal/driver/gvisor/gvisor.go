@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,7 +36,6 @@ const (
 	SocketPath    = Directory + "/runsc-" + containerID + ".sock"
 
 	errorLogPath = Directory + "/errors"
-	callLogPath  = Directory + "/calls"
 	containerID  = "job"
 )
 
@@ -51,13 +49,7 @@ const (
 	maxMessageBytes = 300
 )
 
-var (
-	// optionalCalls are those that libraries try and can do without, or that no sandbox allows.
-	optionalCalls = []string{"rseq", "clone3", "copy_file_range", "pidfd_open", "ioctl", "prctl", "io_uring_setup", "bpf", "perf_event_open", "userfaultfd", "keyctl", "add_key", "request_key"}
-
-	releasePattern = regexp.MustCompile(`20\d{6}`)
-	callPattern    = regexp.MustCompile(`Unsupported syscall (\w+)`)
-)
+var releasePattern = regexp.MustCompile(`20\d{6}`)
 
 // Find returns the path and the version of the runsc on the PATH.
 func Find() (path, version string, err error) {
@@ -80,6 +72,7 @@ func Find() (path, version string, err error) {
 type Container struct {
 	// Command is process 1. It is root, with the capabilities to map other users.
 	Command          []string
+	Environment      []string
 	WorkingDirectory string
 	// WritableDirectories may change outside the engine. It caches the metadata of all other files.
 	WritableDirectories []string
@@ -104,7 +97,7 @@ func (c Container) PrepareLaunch() (command []string, err error) {
 	config, err := json.Marshal(object{
 		"ociVersion": "1.0.0", "hostname": "umbra", "root": object{"path": "/", "readonly": true}, "mounts": mounts,
 		"process": object{
-			"args": c.Command, "cwd": c.WorkingDirectory, "env": []string{"GOMAXPROCS=1", "HOME=/"}, "noNewPrivileges": true,
+			"args": c.Command, "cwd": c.WorkingDirectory, "env": append([]string{"GOMAXPROCS=1", "HOME=/"}, c.Environment...), "noNewPrivileges": true,
 			"capabilities": object{"bounding": capabilities, "effective": capabilities, "permitted": capabilities},
 			"rlimits":      []object{{"type": "RLIMIT_NPROC", "soft": c.MaxThreadCount, "hard": c.MaxThreadCount}},
 		},
@@ -117,7 +110,7 @@ func (c Container) PrepareLaunch() (command []string, err error) {
 	if c.IsRestored {
 		command = append(command[:len(command)-1], "restore", "--image-path="+ImagePath)
 	}
-	command = append(command, "--detach", "--bundle="+Directory, "--pid-file="+ProcessIDPath, "--user-log="+callLogPath, containerID)
+	command = append(command, "--detach", "--bundle="+Directory, "--pid-file="+ProcessIDPath, containerID)
 	return command, os.WriteFile(Directory+"/config.json", config, 0o644)
 }
 
@@ -146,18 +139,6 @@ func summarizeError(text string) string {
 	}
 	text, _, _ = strings.Cut(text, "\n")
 	return text[:min(len(text), maxMessageBytes)]
-}
-
-// ListUnsupportedCalls returns the system calls that the job has made and that the engine lacks, wholly or in part.
-func ListUnsupportedCalls() (names []string) {
-	text, _ := os.ReadFile(callLogPath)
-	for _, match := range callPattern.FindAllStringSubmatch(string(text), -1) {
-		if !slices.Contains(optionalCalls, match[1]) {
-			names = append(names, match[1])
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
 }
 
 // Control is the path of a running engine's SocketPath.

@@ -95,7 +95,7 @@ func (c *cgroup) findViolation() *Exit {
 	if text := string(events); text == "" || strings.Contains(text, "\noom 0\n") || strings.Contains(text, "\noom_kill 0\n") {
 		return nil
 	}
-	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", c.memoryBytes), IsOverMemory: true}
+	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", c.memoryBytes)}
 }
 
 // remove deletes a cgroup whose processes are gone.

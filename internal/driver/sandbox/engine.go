@@ -62,7 +62,8 @@ func (s *supervisor) launchEngine() (err error) {
 		return err
 	}
 	command, err := gvisor.Container{
-		Command: guestCommand, WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
+		Command: guestCommand, Environment: buildGuestEnvironment(config.Spec),
+		WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
 		MemoryBytes: config.MemoryBytes, MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
 	}.PrepareLaunch()
 	if err := errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID)); err != nil {
@@ -113,11 +114,7 @@ func readGuestExit() *Exit {
 	if json.Unmarshal(content[:count], &record) != nil {
 		return nil
 	}
-	exit := &Exit{Code: record.Code, Failure: record.Failure}
-	if exit.Code != 0 {
-		exit.UnsupportedCalls = strings.Join(gvisor.ListUnsupportedCalls(), ", ")
-	}
-	return exit
+	return &Exit{Code: record.Code, Failure: record.Failure}
 }
 
 func (e *engine) freeze() error {
@@ -219,15 +216,6 @@ func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 	kernelBytes := sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
 	totalBytes = pageBytes + max(0, kernelBytes+tableBytes-engineMarginBytes)
 	return totalBytes, totalBytes - guestMarginBytes
-}
-
-// measureOverhead returns the CPU time of the engine's kernel.
-func (e *engine) measureOverhead() time.Duration {
-	if !e.isRunning {
-		return 0
-	}
-	overhead, _ := readProcessClock(gvisor.ReadProcessID())
-	return overhead
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,10 +21,13 @@ import (
 // guestName, as the first argument, makes the binary run as process 1 inside the engine.
 const guestName = "umbra-guest"
 
-// guestSetup is the second argument. The job's environment and then its command follow.
+// variablePrefix marks the job's variables in the environment of process 1, on which they must have no effect.
+// As arguments, the secrets among them would show in a listing of the job's processes.
+const variablePrefix = "JOB_"
+
+// guestSetup is the second argument. The job's command follows.
 type guestSetup struct {
-	VariableCount int
-	MaxBodyBytes  int64
+	MaxBodyBytes int64
 }
 
 // guestExit is the content of ExitFileName.
@@ -33,12 +37,29 @@ type guestExit struct {
 }
 
 func buildGuestCommand(spec Spec) ([]string, error) {
-	config, err := json.Marshal(guestSetup{len(spec.Environment), spec.Engine.MaxBodyBytes})
+	config, err := json.Marshal(guestSetup{spec.Engine.MaxBodyBytes})
 	var loader []string
 	if spec.Engine.Loader != "" {
 		loader = []string{path.Join(libraryDirectory, path.Base(spec.Engine.Loader)), "--library-path", libraryDirectory}
 	}
-	return slices.Concat(loader, []string{ExecutablePath, guestName, string(config)}, spec.Environment, spec.Command), err
+	return slices.Concat(loader, []string{ExecutablePath, guestName, string(config)}, spec.Command), err
+}
+
+func buildGuestEnvironment(spec Spec) (environment []string) {
+	for _, variable := range spec.Environment {
+		environment = append(environment, variablePrefix+variable)
+	}
+	return environment
+}
+
+// readJobEnvironment is the inverse of buildGuestEnvironment. The engine does not keep the order of the variables.
+func readJobEnvironment() (environment []string) {
+	for _, prefixed := range slices.Sorted(slices.Values(os.Environ())) {
+		if variable, isForJob := strings.CutPrefix(prefixed, variablePrefix); isForJob {
+			environment = append(environment, variable)
+		}
+	}
+	return environment
 }
 
 // runGuest serves the job's socket, runs its command, and records how that ended.
@@ -56,9 +77,8 @@ func runGuest(arguments []string) error {
 	// Standard input is the writing end of the pipe, since a restore replaces only the three standard descriptors.
 	proxy := &mailbox.Proxy{Directory: mailboxDirectory, Notifications: os.Stdin, MaxBodyBytes: config.MaxBodyBytes}
 	go jobapi.Serve(&http.Server{Handler: proxy}, listener)
-	environment, command := arguments[1:][:config.VariableCount], arguments[1+config.VariableCount:]
 	var exit guestExit
-	exit.Code, err = runGuestCommand(command, environment)
+	exit.Code, err = runGuestCommand(arguments[1:], readJobEnvironment())
 	if err != nil {
 		exit = guestExit{notStartedCode, fmt.Sprintf("start command: %.1000v", err)}
 	}

@@ -83,11 +83,7 @@ func (s *supervisor) checkMemory() *Exit {
 	} else {
 		usedBytes = s.memory.measureBytes()
 	}
-	exit := compareUsage("memory_bytes", usedBytes, s.setup.MemoryBytes)
-	if exit != nil {
-		exit.IsOverMemory = true
-	}
-	return exit
+	return compareUsage("memory_bytes", usedBytes, s.setup.MemoryBytes)
 }
 
 func (s *supervisor) checkStorage() *Exit {

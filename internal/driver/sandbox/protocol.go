@@ -147,8 +147,4 @@ type Exit struct {
 	IsHostFault bool
 	// IsEngineFault is set if the engine has failed, and IsLaunchFault too if that was before the job ran.
 	IsEngineFault, IsLaunchFault bool
-	// IsOverMemory is set if the job broke Spec.MemoryBytes.
-	IsOverMemory bool
-	// UnsupportedCalls lists the system calls of a failed command that the engine lacks.
-	UnsupportedCalls string
 }

@@ -142,11 +142,7 @@ func (s *supervisor) measureUsage() *driver.Usage {
 		s.cpu.measure()
 	}
 	s.reportedAt = readMonotonicClock()
-	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
-	if s.engine != nil {
-		usage.EngineTime = s.engine.measureOverhead()
-	}
-	return usage
+	return &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
 }
 
 func (s *supervisor) superviseJob() Exit {

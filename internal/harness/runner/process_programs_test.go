@@ -26,7 +26,7 @@ const (
 	processStepCount         = 56
 	processCheckpointSeconds = 6
 	// restoreReporter runs a command, and then says whether its shell has outlived the instance that started it.
-	restoreReporter = `"$@" && if [ "$(umbra job epoch)" != "$UMBRA_EPOCH" ]; then echo restored; fi`
+	restoreReporter = `first_epoch=$(umbra job epoch) && "$@" && if [ "$(umbra job epoch)" != "$first_epoch" ]; then echo restored; fi`
 )
 
 // listProcessPrograms returns programs that save nothing for a resume. SQLite is nearly always within a transaction.
