@@ -3,9 +3,8 @@
 import json
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from api import Json
+from api import OPERATOR, Json
 from cluster import wait_until
 from faults import RECOVERY_TIMEOUT_SECONDS, Injector
 from history import get_key, is_finished
@@ -23,12 +22,13 @@ def find_free_address(host: str) -> str:
 
 def replace_servers(injector: Injector, backup_path: str) -> None:
     """Follows "Onto other hosts" in docs/backup.md."""
-    cluster, config = injector.cluster, injector.client.config
+    cluster, client, config = injector.cluster, injector.client, injector.client.config
     addresses = {f"restored-{index}": find_free_address(f"127.0.0.{index + 2}") for index in range(3)}
     servers = ",".join(f"{name}={address}" for name, address in addresses.items())
     cluster.kill_processes(cluster.servers)
     for name in addresses:
-        directories = [f"--{kind}-dir={cluster.directory / name / kind}" for kind in ("credentials", "data")]
+        root = cluster.directory / name
+        directories = ["--credentials-dir", str(root / "credentials"), "--data-dir", str(root / "data")]
         injector.run_command("backup", "restore", backup_path, *directories, "--name", name, "--servers", servers)
         cluster.processes[name] = {"argv": [cluster.binary, "server", *directories]}
     cluster.start_processes(list(addresses))
@@ -38,12 +38,17 @@ def replace_servers(injector: Injector, backup_path: str) -> None:
         injector.run_command("cluster", "set-addresses", *addresses.values(), "--credentials-dir", credentials)
         cluster.start_processes([name])
     config["endpoints"] = [f"https://{address}" for address in addresses.values()]
+    credentials = cluster.get_flag(next(iter(addresses)), "--credentials-dir")
+    rescued = cluster.run_command("cluster", "rescue-token", "audit", "--credentials-dir", credentials)
+    client.tokens[OPERATOR] = cluster.operator_token = config["operator_token"] = rescued.stdout.strip()
     cluster.config_path.write_text(json.dumps(config))
     wait_until(lambda: cluster.run_command("backup", "finish").returncode == 0, RECOVERY_TIMEOUT_SECONDS)
+    for tenant in client.tokens.keys() - {OPERATOR}:
+        client.tokens[tenant] = client.create_token(tenant)["token"]
 
 
 def play_restore(injector: Injector) -> None:
-    """Some jobs finish before the backup. The others commit outputs after it, which the restore must keep."""
+    """Some jobs finish before the backup. The others commit outputs or succeed after it, which the restore must keep."""
     workload, client, backup_path = injector.workload, injector.client, str(injector.cluster.directory / "backup")
 
     def submit_jobs(jobs: list[str]) -> list[Json]:
@@ -58,10 +63,11 @@ def play_restore(injector: Injector) -> None:
     wait_until(have_finished, FINISH_TIMEOUT_SECONDS)
     tasks += submit_jobs(["long-chain", "long-fold", "long-synthetic"])
     time.sleep(2)
+    tasks += submit_jobs(["chain"])
     injector.run_command("backup", "create", backup_path)
     time.sleep(3)
-    with ThreadPoolExecutor(len(tasks)) as pool:
-        list(pool.map(lambda task: workload.read_results(get_key(task), "exec" in task["spec"], is_final=False), tasks))
+    for task in tasks:
+        workload.read_results(get_key(task), has_logs="exec" in task["spec"], is_final=False)
     replace_servers(injector, backup_path)
     wait_until(have_finished, FINISH_TIMEOUT_SECONDS)
     for task in client.list_pages("TaskService/ListTasks", "tasks"):

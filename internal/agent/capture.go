@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -107,7 +108,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		}
 		if request.Metadata, err = json.Marshal(snapshotLabel{
 			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
-			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(request),
+			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(request), Exit: describeExit(operation.Exit, result),
 		}); err != nil {
 			return err
 		}
@@ -149,6 +150,14 @@ func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation
 	}
 	result.SuspectedCellFault, err = w.findSpaceShortage()
 	return partialOutputs, err
+}
+
+// describeExit returns what the label of a result says of exit, which is nil for any other version.
+func describeExit(exit *ledgerpb.StoredExit, result *core.Result) *ledgerpb.StoredExit {
+	if exit == nil {
+		return nil
+	}
+	return &ledgerpb.StoredExit{ExitCode: exit.ExitCode, Failure: cmp.Or(exit.Failure, core.SanitizeMessage(result.Failure)), ExitedAt: exit.ExitedAt}
 }
 
 // needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.

@@ -19,6 +19,8 @@ type snapshotLabel struct {
 	Image       *ledgerpb.Image `json:"image,omitempty"`
 	// OutputsAheadCount is Checkpoint.OutputsAheadCount.
 	OutputsAheadCount uint64 `json:"outputs_ahead_count,omitempty"`
+	// Exit lets a restored ledger give a task the outcome of its result.
+	Exit *ledgerpb.StoredExit `json:"exit,omitempty"`
 }
 
 func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {
@@ -51,7 +53,7 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 		for _, snapshot := range snapshots {
 			if label, hasLabel := readLabel(snapshot); hasLabel || !snapshot.State.Exists() {
 				versions = append(versions, &ledgerpb.StoredVersion{
-					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID,
+					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID, Exit: label.Exit,
 					Checkpoint: &ledgerpb.Checkpoint{
 						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
 					},

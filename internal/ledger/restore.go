@@ -6,6 +6,8 @@ import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 const (
 	// RestoreReportKey holds an encoded umbrav1.RestoreReport.
 	RestoreReportKey = "restore/report"
+	// RestoreListPrefix precedes a sequence. The value is a umbrav1.RestoreReport with a part of the lists of tasks.
+	RestoreListPrefix = "restore/lists/"
 	// ReconcilingKey exists while the cells' disks may be ahead of the ledger.
 	ReconcilingKey = "restore/reconciling"
 )

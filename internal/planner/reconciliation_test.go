@@ -2,11 +2,16 @@ package planner
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 var restoredCells = []string{"p0-c0", "p1-c0", "p2-c0"}
@@ -42,6 +47,11 @@ func (s *testShard) sendInventories(replicated *pb.StoredVersion, local ...*pb.S
 	}
 }
 
+func (s *testShard) readRestoreReport() *umbrav1.RestoreReport {
+	parts := slices.DeleteFunc(slices.Collect(s.state.Settings("")), func(setting *pb.Setting) bool { return !strings.HasPrefix(setting.Key, ledger.RestoreListPrefix) })
+	return require.Value(replication.MergeRestoreReport(append(parts, s.state.Setting(ledger.RestoreReportKey))))
+}
+
 func newFinishCommand(isForced bool) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_FinishRestore{FinishRestore: &pb.FinishRestoreCommand{Force: isForced}}}
 }
@@ -63,7 +73,7 @@ func TestRestoreIgnoresVersionsOfAnotherTaskWithTheSameID(t *testing.T) {
 
 		s.expectStatus("job", pb.Status_STATUS_PENDING)
 		expectEqual(t, "output count", s.state.Task(task.Id).GetCheckpoint().GetOutputCount(), 0)
-		expectEqual(t, "unknown task count", len(s.planner.replicas.ReadRestoreReport().UnknownTasks), 1)
+		expectEqual(t, "unknown task count", len(s.readRestoreReport().UnknownTasks), 1)
 	}
 }
 
@@ -182,7 +192,7 @@ func TestRestoreWaitsForAPlatformThatTheBackupLacks(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
 	s.restore(minute, "p0", "p1", "p2", "p3")
 	s.sendInventories(nil)
-	expectEqual(t, "cells without inventory", s.planner.replicas.ReadRestoreReport().CellsWithoutInventory, 1)
+	expectEqual(t, "cells without inventory", s.readRestoreReport().CellsWithoutInventory, 1)
 	s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "no inventory")
 
 	s.register("p3-c0", &pb.Agent{DiskId: 1, BootId: 1})
@@ -246,4 +256,71 @@ func TestUploadReplacesAnArtifactWithoutCopies(t *testing.T) {
 	if object := s.execute(create).Object; object.Content != nil || object.PinnedUntil != pinnedUntil {
 		t.Errorf("artifact = %v, expected an incomplete one with pinned_until=%d", object, pinnedUntil)
 	}
+}
+
+func TestRestoreReportListsEveryTaskOnce(t *testing.T) {
+	const taskCount = 1_200
+	s := newTestShard(t, len(restoredCells), 1)
+	ended := s.submit("ended", 100, minute, 10*hour, asProgram)
+	s.submitMany("waiting", taskCount, 1, second, 10*hour)
+	s.restore(minute)
+	s.restore(minute)
+
+	s.sendInventories(newStoredResult(ended, 1, 1, 1, &pb.StoredExit{}))
+
+	report := s.readRestoreReport()
+	expectEqual(t, "length of may_run_again", len(report.MayRunAgain), taskCount)
+	expectEqual(t, "length of ended_tasks", len(report.EndedTasks), 1)
+}
+
+func TestRestoreDoesNotEndARequeuedTaskWithItsEarlierResult(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	command := newResultCommand(task, 1, s.state.Object(task.Id).Replicas)
+	result := command.GetReport().GetExit().Result
+	result.OutputCount, result.NewOutputs = 0, nil
+	s.execute(command)
+	expectEqual(t, "refusal of the requeue", s.tryWithFinished(newRequeueCommand("job", &pb.Amendment{})).Refusal, pb.Refusal_REFUSAL_NONE)
+	s.restore(minute)
+
+	s.sendInventories(&pb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, Checkpoint: result, Exit: &pb.StoredExit{ExitCode: 1}})
+
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+}
+
+// checkTaskIsNotStarted returns an error if the task has an instance.
+func (s *testShard) checkTaskIsNotStarted(requestID string) error {
+	if task := s.tasks[requestID]; ledger.IsStarted(task) {
+		return fmt.Errorf("task %q runs on cell %q", requestID, task.Cell)
+	}
+	return nil
+}
+
+// restoreWithout restores a backup that lacks only command, and finishes the restore.
+func (s *testShard) restoreWithout(command *pb.Command) {
+	expectEqual(s, "refusal of the lost command", s.planner.Execute(s.now, command).Refusal, pb.Refusal_REFUSAL_NONE)
+	for _, change := range slices.Backward(s.planner.committer.TakeChanges()) {
+		s.state.Revert(change)
+	}
+	s.state.RestoreTimelines(s.now)
+	s.restore(second)
+	s.sendInventories(nil)
+	s.execute(newFinishCommand(false))
+	s.advance(10 * second)
+}
+
+func TestTaskThatWasCancelledAfterTheBackupDoesNotRunAgain(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	s.submit("job", 100, minute, 10*hour, asProgram)
+	s.restoreWithout(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("job")}})
+	require.ExpectedFailure(t, "restore-reruns-cancelled-task", s.checkTaskIsNotStarted("job"))
+}
+
+func TestCellThatWasDegradedAfterTheBackupGetsNoWork(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	publication := s.newPublication(restoredCells[0], 2000)
+	publication.Telemetry.Degraded = true
+	s.restoreWithout(newPublishCommand(publication))
+	s.submit("job", 100, minute, 10*hour, onCell(restoredCells[0]))
+	require.ExpectedFailure(t, "restore-forgets-degraded-cell", s.checkTaskIsNotStarted("job"))
 }

@@ -42,7 +42,7 @@ func TestRestoreReportNamesTheTasksThatMayRunAgain(t *testing.T) {
 
 	s.restore(1000)
 
-	if names := s.planner.replicas.ReadRestoreReport().MayRunAgain; len(names) != 1 || names[0].RequestId != "unfinished" {
+	if names := s.readRestoreReport().MayRunAgain; len(names) != 1 || names[0].RequestId != "unfinished" {
 		t.Errorf("may_run_again = %v, expected only the unfinished task", names)
 	}
 }

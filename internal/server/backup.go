@@ -13,11 +13,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
@@ -28,6 +30,12 @@ import (
 
 // backupMessageBytes is the size of one message of a backup or snapshot stream.
 const backupMessageBytes = 256 << 10
+
+// maxReportListBytes keeps the reports of a restore below the 64 MiB that a client receives in one message.
+const maxReportListBytes = 60 << 20
+
+// reportPartsPerPage keeps a page of the longest names below 4 MiB.
+const reportPartsPerPage = 24
 
 type backupService struct {
 	umbrav1.UnimplementedBackupServiceServer
@@ -177,21 +185,37 @@ func (s *backupService) spreadEpochFloor(ctx context.Context, restoredShards []u
 	})
 }
 
+// listRestoreReports shortens the lists only if a client could not receive them.
 func (s *backupService) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {
 	var reports []*umbrav1.RestoreReport
+	remainingBytes := maxReportListBytes
 	for shardID := range s.loadView().ShardCount {
-		result, err := s.shards.Query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.RestoreReportKey}})
-		if err != nil {
-			return nil, err
-		}
-		for _, setting := range result.Settings {
-			report := &umbrav1.RestoreReport{}
-			if err := proto.Unmarshal(setting.Value, report); err != nil {
-				return nil, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", shardID, err)
+		var settings []*ledgerpb.Setting
+		for _, prefix := range []string{ledger.RestoreReportKey, ledger.RestoreListPrefix} {
+			var pageToken []byte
+			for hasMore := true; hasMore; hasMore = len(pageToken) > 0 {
+				page, err := s.shards.Query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: prefix}, PageSize: reportPartsPerPage, PageToken: pageToken})
+				if err != nil {
+					return nil, err
+				}
+				settings, pageToken = append(settings, page.Settings...), page.NextPageToken
 			}
-			report.Shard = shardID
-			reports = append(reports, report)
 		}
+		if len(settings) == 0 {
+			continue
+		}
+		report, err := replication.MergeRestoreReport(settings)
+		if err != nil {
+			return nil, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", shardID, err)
+		}
+		for _, field := range replication.ListReportFields(report) {
+			*field = slices.DeleteFunc(*field, func(name *umbrav1.TaskName) bool {
+				remainingBytes -= protowire.SizeTag(1) + protowire.SizeBytes(proto.Size(name))
+				return remainingBytes < 0
+			})
+		}
+		report.Shard, report.Truncated = shardID, report.Truncated || remainingBytes < 0
+		reports = append(reports, report)
 	}
 	return reports, nil
 }

@@ -44,7 +44,12 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	if err != nil {
 		return nil, nil, err
 	}
-	restored.Revision += directory.ComputeSurvivorLead(known, file.Directory())
+	if known == file.Directory() {
+		// Any token may have been revoked since the backup. A server with a surviving copy knows which, and replaces this one.
+		restored.InvalidateTokens()
+	} else {
+		restored.LeadOlderCopies(known, file.Directory())
+	}
 	// Each request ID is on the shard that was its home at the time of the backup.
 	restored.RestoreSlots(file.Directory())
 	bootstrapServers, err := selectBootstrapServers(file.Directory(), restored, options.Servers)
@@ -84,7 +89,7 @@ func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lo
 	if !surviving.IsSameCluster(known) {
 		return known, "", nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", credentialsDirectory)
 	}
-	if surviving.Revision > known.Revision {
+	if surviving.Revision >= known.Revision {
 		known = surviving
 	}
 	return known, credentials.Identity().Name, pki.ListHosts(credentials.Certificate()), nil

@@ -14,6 +14,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
@@ -37,17 +38,28 @@ func (c *testCluster) createBackup() *backup.File {
 // restoreServers restores and starts the nodes in order, and returns the number of restored shards.
 // A node without credentials gets them from the backup.
 func (c *testCluster) restoreServers(file *backup.File, servers []*directorypb.Server, names ...string) (shardCount int) {
+	lostCount := 0
 	for _, name := range names {
 		config, options := c.nodes[name].config, RestoreOptions{Servers: servers}
 		if durable.RequireEmpty(config.CredentialsDirectory) == nil {
 			options.Name = name
+			lostCount++
 		}
 		shards, _, err := RestoreBackup(c.t.Context(), config, file, options)
 		requireCode(c.t, codes.OK, err)
 		shardCount += len(shards)
 		c.startServer(name)
 	}
+	if lostCount == len(c.nodes) {
+		c.config.OperatorToken = require.Value(require.Value(provision.OpenCluster(c.nodes[names[0]].config.CredentialsDirectory)).IssueToken(auth.RoleOperator, "rescue"))
+		c.connect()
+	}
 	c.waitUntilReady()
+	require.WaitUntil(c.t, "every server accepts the same tokens", func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			return c.nodes[name].server.loadView().TokenKeyGeneration != c.nodes[names[0]].server.loadView().TokenKeyGeneration
+		})
+	})
 	return shardCount
 }
 
@@ -153,4 +165,31 @@ func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
 	if listedCount := len(collectAll(c.tenant.ListTasks(ctx, nil))); listedCount != taskCount+1 {
 		t.Errorf("%d tasks are listed, expected %d", listedCount, taskCount+1)
 	}
+}
+
+func TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	createToken := func() *umbrav1.CreateTokenResponse {
+		return require.Value(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_OPERATOR}))
+	}
+	earlier := createToken()
+	agent := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"}, t.TempDir())
+	file := c.createBackup()
+	later := createToken()
+	require.Value(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Ids: []string{earlier.Info.Id, later.Info.Id}}))
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
+	c.destroyServer("s0")
+	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
+
+	c.restoreServers(file, nil, "s0")
+
+	for _, revoked := range []string{earlier.Token, later.Token} {
+		requireCode(t, codes.Unauthenticated, getError(c.operator.WithToken(revoked).Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
+	}
+	var violation error
+	if !c.nodes["s0"].server.loadView().IsRevoked(agent.Identity()) {
+		violation = errors.New("the certificate of the revoked agent is valid again")
+	}
+	require.ExpectedFailure(t, "restore-revives-revoked-node", violation)
 }

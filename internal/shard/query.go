@@ -76,8 +76,13 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	case *shardpb.Query_Artifact:
 		addObject(state, state.FindArtifact(kind.Artifact.GetTenant(), kind.Artifact.GetName()), result)
 	case *shardpb.Query_Settings:
-		for setting := range state.Settings(kind.Settings) {
+		for setting := range state.Settings(max(kind.Settings, string(page.Token))) {
 			if !strings.HasPrefix(setting.Key, kind.Settings) {
+				break
+			}
+			// Without a page size, the caller expects every setting at once.
+			if query.PageSize > 0 && len(result.Settings) == page.Size {
+				result.NextPageToken = []byte(setting.Key)
 				break
 			}
 			result.Settings = append(result.Settings, setting)

@@ -274,21 +274,22 @@ func (x *FinishRestoreResponse) GetReports() []*RestoreReport {
 }
 
 // RestoreReport says what the restore of one shard has recovered and lost.
-// Each list of tasks holds at most 1,000.
+// The lists of one response hold at most 60 MiB, which is about two million tasks.
 type RestoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Every change to the ledger between these two times is lost.
+	// Every change to the ledger between these two times is lost. backup_time is unset for a shard that the backup lacks.
 	BackupTime  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	RestoreTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	// Unset while the cells are being reconciled.
 	FinishTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=finish_time,json=finishTime,proto3" json:"finish_time,omitempty"`
 	// Tasks that were unfinished in the backup.
-	UnfinishedTaskCount   uint64 `protobuf:"varint,5,opt,name=unfinished_task_count,json=unfinishedTaskCount,proto3" json:"unfinished_task_count,omitempty"`
+	UnfinishedTaskCount uint64 `protobuf:"varint,5,opt,name=unfinished_task_count,json=unfinishedTaskCount,proto3" json:"unfinished_task_count,omitempty"`
+	// A platform of which the shard knows no cell counts as one.
 	CellsWithoutInventory uint64 `protobuf:"varint,6,opt,name=cells_without_inventory,json=cellsWithoutInventory,proto3" json:"cells_without_inventory,omitempty"`
 	// Tasks that resume from a checkpoint that is newer than the backup.
 	NewerCheckpoints []*TaskName `protobuf:"bytes,7,rep,name=newer_checkpoints,json=newerCheckpoints,proto3" json:"newer_checkpoints,omitempty"`
-	// Tasks that ended after the backup. They are marked failed, because their outcome is unknown, and keep their outputs.
+	// Tasks that ended after the backup. They keep their outputs and their outcome, or are marked failed if no result records that.
 	EndedTasks []*TaskName `protobuf:"bytes,8,rep,name=ended_tasks,json=endedTasks,proto3" json:"ended_tasks,omitempty"`
 	// Tasks that were submitted after the backup, as far as cells hold data of them. They must be submitted again.
 	UnknownTasks []*TaskName `protobuf:"bytes,9,rep,name=unknown_tasks,json=unknownTasks,proto3" json:"unknown_tasks,omitempty"`

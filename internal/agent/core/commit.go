@@ -176,6 +176,9 @@ func (c *Cell) startCapture(j *job) {
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
 	}
+	if pending.purpose == PurposeResult {
+		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt}
+	}
 	if partCount > 1 {
 		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
 	}

@@ -105,6 +105,8 @@ type Operation struct {
 	PartCount int
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
+	// Exit is how the job has ended, in the capture of a result.
+	Exit *ledgerpb.StoredExit
 	// KeepsLogs tells a stop that the instance has ended without a final checkpoint or result, so that
 	// its logs stay with the object. It tells a deletion to leave those logs.
 	KeepsLogs bool

@@ -39,9 +39,17 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 	return edited, edited.Validate()
 }
 
-// ComputeSurvivorLead returns what a restore adds to the revision of known, the newest copy that one server has, for the changes
+// LeadOlderCopies raises the revision of d, which is being edited for a restore from surviving, by much more than the changes
 // that backedUp lacks. A server with an older copy may start first, and its automatic changes must not overtake those revocations.
-func ComputeSurvivorLead(known, backedUp Directory) uint64 {
+func (d Directory) LeadOlderCopies(surviving, backedUp Directory) {
 	const leadPerChange = 1 << 12
-	return min(known.Revision-backedUp.Revision, restoreRevisionGap/leadPerChange) * leadPerChange
+	d.Revision += min(surviving.Revision-backedUp.Revision+1, restoreRevisionGap/leadPerChange) * leadPerChange
+}
+
+// InvalidateTokens makes every token invalid in a directory that is being edited for a restore, also those that the backup
+// lacks. A token asserts its key's generation, so skipping generations does that, with the same result on every server.
+func (d Directory) InvalidateTokens() {
+	const generationGap = 1 << 16
+	d.FirstTokenKey, d.RetiringTokenKey = d.findFirstTokenKey(), nil
+	d.TokenKeyGeneration += generationGap
 }

@@ -58,9 +58,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	}
 	if hasEnded {
 		m.adoptOutcome(now, task, object, final.Exit)
-		addTaskName(report, &report.EndedTasks, task.Tenant, task.RequestId)
-		report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
-		report.NewerCheckpoints = slices.DeleteFunc(report.NewerCheckpoints, matchTaskName(task.Tenant, task.RequestId))
+		report.EndedTasks = append(report.EndedTasks, toTaskName(task))
 		return m.committer.Commit(transaction)
 	}
 	for _, version := range candidates {
@@ -73,7 +71,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	}
 	m.syncPoints(task, object)
 	lifecycle.RewindProgress(now, task)
-	addTaskName(report, &report.NewerCheckpoints, task.Tenant, task.RequestId)
+	report.NewerCheckpoints = append(report.NewerCheckpoints, toTaskName(task))
 	return m.committer.Commit(transaction)
 }
 

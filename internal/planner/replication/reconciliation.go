@@ -2,13 +2,12 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -24,7 +23,6 @@ const (
 	listedVersionsPrefix = "restore/versions/"
 	// awaitedPlatformPrefix precedes the name of a platform of which the backup has no cell.
 	awaitedPlatformPrefix = "restore/platforms/"
-	maxReportedTaskCount  = 1_000
 )
 
 // ReconcileInventory records the versions on a cell's disk. After the last inventory, each task adopts one of its versions.
@@ -33,8 +31,8 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 	if cell == nil || !m.state.IsReconciling() {
 		return &ledgerpb.Result{}
 	}
-	report := m.ReadRestoreReport()
-	if err := m.recordInventory(now, cell.Record, inventory, report); err != nil {
+	report := m.readReportSummary()
+	if err := cmp.Or(m.recordInventory(now, cell.Record, inventory, report), m.commitReportLists(now, report)); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	transaction := m.committer.NewTransaction(now)
@@ -83,7 +81,7 @@ func (m *Manager) recordVersion(now int64, cell *ledgerpb.Cell, version *ledgerp
 	case !isOwned:
 		isKnown := IsVersionOf(version, task) || task == nil && old.GetName() == "" && old.GetTenant() == version.Tenant
 		if version.RequestId != "" && !isKnown {
-			addTaskName(report, &report.UnknownTasks, version.Tenant, version.RequestId)
+			report.UnknownTasks = append(report.UnknownTasks, &umbrav1.TaskName{Tenant: version.Tenant, RequestId: version.RequestId})
 		}
 		return nil
 	}
@@ -148,7 +146,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if !m.state.IsReconciling() {
 		return &ledgerpb.Result{}
 	}
-	report := m.ReadRestoreReport()
+	report := m.readReportSummary()
 	report.CellsWithoutInventory = m.countCellsWithoutInventory("")
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
@@ -159,13 +157,15 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	}
 	for _, object := range m.state.Objects() {
 		if task := m.state.Task(object.Id); m.hasLostEveryCopy(object, task) && m.needsResumePoint(task, false) {
-			addTaskName(report, &report.LostCheckpoints, task.Tenant, task.RequestId)
-			report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
+			report.LostCheckpoints = append(report.LostCheckpoints, toTaskName(task))
 		}
+	}
+	if err := m.commitReportLists(now, report); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listReconciliationDeletions(m.state), encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix), encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
 	for cell := range m.state.Cells("") {
 		record := lifecycle.CopyCell(cell.Record)
 		// The cell may have been retired since the backup, so repair must not release other copies in favor of its own.
@@ -204,19 +204,14 @@ func listSettings(state *ledger.State, prefix string) (settings []*ledgerpb.Sett
 	return settings
 }
 
-// listReconciliationDeletions returns the records that delete the working data of a reconciliation.
-func listReconciliationDeletions(state *ledger.State) (deletions []*ledgerpb.Setting) {
-	for _, setting := range slices.Concat(listSettings(state, awaitedPlatformPrefix), listSettings(state, listedVersionsPrefix)) {
-		deletions = append(deletions, &ledgerpb.Setting{Key: setting.Key})
+// listDeletions returns the records that delete the settings with any of prefixes.
+func listDeletions(state *ledger.State, prefixes ...string) (deletions []*ledgerpb.Setting) {
+	for _, prefix := range prefixes {
+		for _, setting := range listSettings(state, prefix) {
+			deletions = append(deletions, &ledgerpb.Setting{Key: setting.Key})
+		}
 	}
 	return deletions
-}
-
-// ReadRestoreReport returns the report of the last restore, which is empty if there was none.
-func (m *Manager) ReadRestoreReport() *umbrav1.RestoreReport {
-	report := &umbrav1.RestoreReport{}
-	_ = proto.Unmarshal(m.state.Setting(ledger.RestoreReportKey).GetValue(), report) // Only encodeSetting writes it.
-	return report
 }
 
 // decodeListedVersions returns the value of setting, which may be nil.
@@ -230,22 +225,4 @@ func encodeSetting(transaction *ledgerpb.Transaction, key string, message proto.
 	// Encoding fails only on a string that is not UTF-8, and each has been decoded from protobuf.
 	value, _ := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	return &ledgerpb.Setting{Key: key, Value: value, Revision: transaction.Sequence}
-}
-
-func addTaskName(report *umbrav1.RestoreReport, names *[]*umbrav1.TaskName, tenant, requestID string) {
-	switch {
-	case slices.ContainsFunc(*names, matchTaskName(tenant, requestID)):
-	case len(*names) == maxReportedTaskCount:
-		report.Truncated = true
-	default:
-		*names = append(*names, &umbrav1.TaskName{Tenant: tenant, RequestId: requestID})
-	}
-}
-
-func matchTaskName(tenant, requestID string) func(*umbrav1.TaskName) bool {
-	return func(name *umbrav1.TaskName) bool { return name.RequestId == requestID && name.Tenant == tenant }
-}
-
-func toTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {
-	return timestamppb.New(time.UnixMilli(unixMilliseconds))
 }

@@ -56,8 +56,8 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	if lost.start > 0 {
 		report.BackupTime = toTimestamp(lost.start)
 	}
-	// The backup may have been taken during another reconciliation.
-	for deletions := range slices.Chunk(listReconciliationDeletions(state), restoreChunkRecords) {
+	// The backup may have been taken during or after another reconciliation.
+	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, ledger.RestoreListPrefix), restoreChunkRecords) {
 		addTransaction().Settings = deletions
 	}
 	hasCell := map[string]bool{}
@@ -80,7 +80,7 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 		}
 	}
 	for tasks := range slices.Chunk(state.Tasks(), restoreChunkRecords) {
-		transaction := addTransaction()
+		transaction, part := addTransaction(), &umbrav1.RestoreReport{}
 		for _, task := range tasks {
 			restored := restoreTask(state, lost, task)
 			restored.Epoch = max(restored.Epoch, policy.EpochFloor)
@@ -90,12 +90,10 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 				addUnsavedLogs(object, task.Epoch, state.Cell(task.Cell).Record)
 				transaction.Objects = append(transaction.Objects, object)
 			}
-			if len(report.MayRunAgain) < maxReportedTaskCount {
-				report.MayRunAgain = append(report.MayRunAgain, &umbrav1.TaskName{Tenant: task.Tenant, RequestId: task.RequestId})
-			}
+			part.MayRunAgain = append(part.MayRunAgain, toTaskName(task))
 		}
+		addReportPart(transaction, part)
 	}
-	report.Truncated = state.TaskCount() > maxReportedTaskCount
 	transaction := addTransaction()
 	transaction.Policy = policy
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
