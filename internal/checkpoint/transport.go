@@ -67,6 +67,8 @@ type TransportConfig struct {
 	GetLogDirectory func(id ObjectID, epoch uint64) string
 	// OpenInput, if set, returns the directory of a cached input, and a function that ends the read. It may block.
 	OpenInput func(ctx context.Context, key string) (directory string, release func(), err error)
+	// CheckImage, if set, returns why this cell could not restore a process image with the given requirements.
+	CheckImage func(requirements []byte) error
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
@@ -262,6 +264,8 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 		return accepted.acceptReader(s, hello)
 	case hello.Operation == pb.Operation_OPERATION_UPLOAD:
 		return accepted.acceptUpload(s, decodeChain(hello.Chain))
+	case hello.Operation == pb.Operation_OPERATION_CHECK_IMAGE:
+		return accepted.acceptImageCheck(s, hello.ImageRequirements)
 	case hello.Operation == pb.Operation_OPERATION_JOIN:
 		t.acceptJoin(s, hello.JoinToken)
 		return nil

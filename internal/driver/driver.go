@@ -62,6 +62,8 @@ type Driver interface {
 type Preparing interface {
 	// PrepareStart shortens a later Start in the same directories, which hold a pre-copy. It changes only Job.ScratchDirectory.
 	PrepareStart(job Job)
+	// CheckImage takes the result of [Imaging.ReadImageRequirements] on another host, and returns why this one could not restore that image.
+	CheckImage(requirements []byte) error
 }
 
 // Job describes one instance. The agent creates its directories before Start,
@@ -166,6 +168,8 @@ type Imaging interface {
 	// DescribeImage returns the image that the last Pause left in a consistent state, or nil.
 	// If that Pause could not save one, failure says why.
 	DescribeImage() (image *ledgerpb.Image, failure string)
+	// ReadImageRequirements returns what the image of DescribeImage, which must not be nil, needs of the host that restores it.
+	ReadImageRequirements() ([]byte, error)
 }
 
 // Usage is what one instance has used of its host.

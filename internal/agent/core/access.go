@@ -66,9 +66,6 @@ func (c *Cell) FindTask(taskID uint64) *ledgerpb.Task {
 	return nil
 }
 
-// ToLedgerTime converts a time of the cell's monotonic clock.
-func (c *Cell) ToLedgerTime(now int64) int64 { return now + c.clockOffset }
-
 // IsPreparing reports whether the directories of a task that is moving here are being written.
 func (c *Cell) IsPreparing(taskID uint64) bool {
 	j := c.findJob(taskID)

@@ -98,6 +98,8 @@ const (
 	Operation_OPERATION_READ_STATE Operation = 7
 	// The dialer lists and reads the files of the cached input that Hello.capability names.
 	Operation_OPERATION_READ_INPUT Operation = 20
+	// The dialer asks whether the cell meets Hello.image_requirements. A Reply answers it.
+	Operation_OPERATION_CHECK_IMAGE Operation = 30
 )
 
 // Enum value maps for Operation.
@@ -112,6 +114,7 @@ var (
 		6:  "OPERATION_UPLOAD",
 		7:  "OPERATION_READ_STATE",
 		20: "OPERATION_READ_INPUT",
+		30: "OPERATION_CHECK_IMAGE",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -123,6 +126,7 @@ var (
 		"OPERATION_UPLOAD":      6,
 		"OPERATION_READ_STATE":  7,
 		"OPERATION_READ_INPUT":  20,
+		"OPERATION_CHECK_IMAGE": 30,
 	}
 )
 
@@ -590,6 +594,8 @@ type Hello struct {
 	JoinToken string `protobuf:"bytes,8,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
 	// For a reader that is no replica: a secret that a server has told it.
 	Capability []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
+	// For a check: the manifest of a process image.
+	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`
 	// The dialer knows the frames of compression. This is not in the Offer, which a hop of 0.1.0 forwards as it is.
 	SupportsCompression bool `protobuf:"varint,9,opt,name=supports_compression,json=supportsCompression,proto3" json:"supports_compression,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -685,6 +691,13 @@ func (x *Hello) GetJoinToken() string {
 func (x *Hello) GetCapability() []byte {
 	if x != nil {
 		return x.Capability
+	}
+	return nil
+}
+
+func (x *Hello) GetImageRequirements() []byte {
+	if x != nil {
+		return x.ImageRequirements
 	}
 	return nil
 }
@@ -1284,7 +1297,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xf3\x02\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xa2\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1297,7 +1310,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"join_token\x18\b \x01(\tR\tjoinToken\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x14 \x01(\fR\n" +
-	"capability\x121\n" +
+	"capability\x12-\n" +
+	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x121\n" +
 	"\x14supports_compression\x18\t \x01(\bR\x13supportsCompression\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1340,7 +1354,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\xe1\x01\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xfc\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1350,7 +1364,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x13OPERATION_READ_LOGS\x10\x05\x12\x14\n" +
 	"\x10OPERATION_UPLOAD\x10\x06\x12\x18\n" +
 	"\x14OPERATION_READ_STATE\x10\a\x12\x18\n" +
-	"\x14OPERATION_READ_INPUT\x10\x14*\xf1\x01\n" +
+	"\x14OPERATION_READ_INPUT\x10\x14\x12\x19\n" +
+	"\x15OPERATION_CHECK_IMAGE\x10\x1e*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

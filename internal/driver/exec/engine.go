@@ -15,6 +15,7 @@ import (
 
 	"lukechampine.com/blake3"
 
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -128,7 +129,7 @@ func (e *engine) keepExecutable() error {
 	for _, digest := range e.Executables {
 		list = fmt.Appendf(list, "%x\n", digest)
 	}
-	return os.WriteFile(listPath, list, 0o600)
+	return durable.WriteFile(listPath, list, 0o600)
 }
 
 func linkOrCopy(sourcePath, path string) error {
@@ -171,7 +172,7 @@ func (e *engine) runTrialInstance(ctx context.Context, directory string, isResto
 		Command:     []string{"/bin/sh", "-c", "echo; until [ -e restored ]; do /bin/sleep 0.01; done; exec /bin/cat /proc/cpuinfo"},
 		MemoryBytes: probeLimitBytes, StorageBytes: probeLimitBytes, GetLeaseExpiry: func() time.Time { return time.Now().Add(engineProbeTimeout) },
 	}
-	image, err := e.openImage(directory, filepath.Join(directory, "scratch"), &spec)
+	image, err := e.openImage(directory, filepath.Join(directory, "scratch"), nil, &spec)
 	if err != nil {
 		return "", err
 	}

@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,9 @@ const (
 	pagesDirectoryName   = "pages"
 	restoreDirectoryName = "restore"
 	manifestFileName     = "manifest.json"
-	imageFormatVersion   = 1
+	// Only an encrypted image has the second version.
+	imageFormatVersion          = 1
+	encryptedImageFormatVersion = 2
 	// A job whose memory has grown by less than minGrowthBytes has its new pages written during its pause.
 	minGrowthBytes      = 128 << 20
 	pageBufferBytes     = 1 << 20
@@ -52,6 +55,8 @@ type imageManifest struct {
 	SystemFiles map[string]uint64 `json:"system_files"`
 	// IsOptional is ledgerpb.Image.IsOptional.
 	IsOptional bool `json:"is_optional"`
+	// KeySalt is empty unless the image is encrypted. See imageKeys.
+	KeySalt string `json:"key_salt,omitempty"`
 	// MemoryExtents only makes a restore quicker. See sandbox.Engine.
 	MemoryExtents []sandbox.Extent `json:"memory_extents,omitempty"`
 }
@@ -60,6 +65,7 @@ type imageManifest struct {
 type image struct {
 	directory string
 	manifest  imageManifest
+	keys      imageKeys
 	pages     *pagestore.Store
 	maxBytes  int64
 	// memoryBytes is the size of the job's memory at the last call of storeRunningPages.
@@ -90,7 +96,7 @@ func removeImage(stateDirectory, scratchDirectory string) error {
 }
 
 // openImage makes spec continue from the image in stateDirectory, or start its command if there is none.
-func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbox.Spec) (*image, error) {
+func (e *engine) openImage(stateDirectory, scratchDirectory string, secrets map[string]string, spec *sandbox.Spec) (*image, error) {
 	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
 	i := &image{directory: directory, maxBytes: 2 * (spec.MemoryBytes + ledger.ImageOverheadBytes)}
 	i.pages = pagestore.New(filepath.Join(directory, pagesDirectoryName))
@@ -101,19 +107,24 @@ func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbo
 	_, err := os.Stat(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		i.manifest = imageManifest{FormatVersion: imageFormatVersion, EngineVersion: e.Version, Executable: e.Executables[0]}
-		err = removeImage(stateDirectory, scratchDirectory)
+		if len(secrets) > 0 {
+			i.manifest.FormatVersion, i.manifest.KeySalt = encryptedImageFormatVersion, rand.Text()
+		}
+		i.keys, err = deriveImageKeys(secrets, i.manifest.KeySalt)
+		err = errors.Join(err, removeImage(stateDirectory, scratchDirectory))
 	} else {
 		i.isRestored = true
 		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, restoreDirectoryName)
-		i.manifest, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory)
+		i.manifest, i.keys, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory, secrets)
 		spec.Engine.MemoryExtents = i.manifest.MemoryExtents
 	}
+	i.pages.Cipher = i.keys.pages
 	spec.Executable = e.getExecutablePath(i.manifest.Executable)
 	return i, errors.Join(err, os.MkdirAll(spec.StateDirectory, 0o700), os.MkdirAll(spec.Engine.MailboxDirectory, 0o700))
 }
 
 // unpackImage writes the files that the engine restores from to targetDirectory. It is quicker if that holds an earlier image.
-func (e *engine) unpackImage(stateDirectory, targetDirectory string) (manifest imageManifest, err error) {
+func (e *engine) unpackImage(stateDirectory, targetDirectory string, secrets map[string]string) (manifest imageManifest, keys imageKeys, err error) {
 	defer func() {
 		if err != nil && !driver.IsExhaustion(err) {
 			err = fmt.Errorf("%w: %w", errImageRejected, err)
@@ -121,30 +132,33 @@ func (e *engine) unpackImage(stateDirectory, targetDirectory string) (manifest i
 	}()
 	manifest, err = readManifest(stateDirectory)
 	if err != nil {
-		return manifest, err
+		return manifest, keys, err
 	}
-	if err := errors.Join(e.checkManifest(manifest), os.MkdirAll(targetDirectory, 0o700)); err != nil {
-		return manifest, err
+	keys, err = deriveImageKeys(secrets, manifest.KeySalt)
+	if err := errors.Join(err, e.checkManifest(manifest), os.MkdirAll(targetDirectory, 0o700)); err != nil {
+		return manifest, keys, err
 	}
 	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
 	for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName} {
 		os.Remove(filepath.Join(targetDirectory, name))
-		if err := os.Link(filepath.Join(directory, name), filepath.Join(targetDirectory, name)); err != nil {
-			return manifest, err
+		if err := keys.unpackFile(filepath.Join(directory, name), filepath.Join(targetDirectory, name)); err != nil {
+			return manifest, keys, err
 		}
 	}
 	pages, err := os.OpenFile(filepath.Join(targetDirectory, gvisor.PageFileName), os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
-		return manifest, err
+		return manifest, keys, err
 	}
-	err = pagestore.Assemble(filepath.Join(directory, pagesDirectoryName), pages)
-	return manifest, errors.Join(err, pages.Close())
+	store := pagestore.New(filepath.Join(directory, pagesDirectoryName))
+	store.Cipher = keys.pages
+	err = store.Assemble(pages)
+	return manifest, keys, errors.Join(err, pages.Close())
 }
 
 func (e *engine) checkManifest(manifest imageManifest) error {
 	switch {
-	case manifest.FormatVersion != imageFormatVersion:
-		return fmt.Errorf("it has format_version=%d, expected %d", manifest.FormatVersion, imageFormatVersion)
+	case manifest.FormatVersion != imageFormatVersion && manifest.FormatVersion != encryptedImageFormatVersion:
+		return fmt.Errorf("it has format_version=%d, expected %d or %d", manifest.FormatVersion, imageFormatVersion, encryptedImageFormatVersion)
 	case manifest.EngineVersion != e.Version:
 		return fmt.Errorf("it was saved by %q, and the cell has %q", manifest.EngineVersion, e.Version)
 	case !slices.Contains(e.Executables, manifest.Executable):
@@ -213,18 +227,16 @@ func listLargeExtents(paused *sandbox.Sandbox) []sandbox.Extent {
 	return slices.DeleteFunc(extents, func(extent sandbox.Extent) bool { return extent.Size < minLargeExtentBytes })
 }
 
-// saveEngineFiles streams the pages through a socket, so that only those that have changed reach the disk.
 func (i *image) saveEngineFiles(ctx context.Context, paused *sandbox.Sandbox) error {
-	kernel, err := os.Create(filepath.Join(i.directory, gvisor.KernelFileName))
-	if err != nil {
-		return err
-	}
-	defer kernel.Close()
-	pageMetadata, err := os.Create(filepath.Join(i.directory, gvisor.PageMetadataFileName))
-	if err != nil {
-		return err
-	}
-	defer pageMetadata.Close()
+	return i.keys.saveFile(filepath.Join(i.directory, gvisor.KernelFileName), func(kernel *os.File) error {
+		return i.keys.saveFile(filepath.Join(i.directory, gvisor.PageMetadataFileName), func(pageMetadata *os.File) error {
+			return i.streamImage(ctx, paused, kernel, pageMetadata)
+		})
+	})
+}
+
+// streamImage passes the pages through a socket, so that only those that have changed reach the disk.
+func (i *image) streamImage(ctx context.Context, paused *sandbox.Sandbox, kernel, pageMetadata *os.File) error {
 	// The two ends of a socket copy concurrently, whereas those of a pipe share a lock.
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {

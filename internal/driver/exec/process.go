@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,15 +53,29 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 	if d.engine == nil {
 		return nil, fmt.Errorf("%w: process mode is unavailable: %w", driver.ErrHostFault, d.engineErr)
 	}
-	opened, err := d.engine.openImage(job.StateDirectory, job.ScratchDirectory, spec)
+	opened, err := d.engine.openImage(job.StateDirectory, job.ScratchDirectory, task.Spec.Exec.Secrets, spec)
 	return &processMode{engineID: d.engine.Id, image: opened}, err
 }
 
 // PrepareStart implements [driver.Preparing].
 func (d *Driver) PrepareStart(job driver.Job) {
 	if d.engine != nil && ledger.GetPresentMode(job.Task) == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS {
-		_, _ = d.engine.unpackImage(job.StateDirectory, filepath.Join(job.ScratchDirectory, restoreDirectoryName)) // Start repeats it, and reports a failure.
+		_, _, _ = d.engine.unpackImage(job.StateDirectory, filepath.Join(job.ScratchDirectory, restoreDirectoryName), job.Task.Spec.Exec.Secrets) // Start repeats it, and reports a failure.
 	}
+}
+
+// CheckImage implements [driver.Preparing].
+func (d *Driver) CheckImage(requirements []byte) error {
+	var manifest imageManifest
+	if err := errors.Join(d.engineErr, json.Unmarshal(requirements, &manifest)); err != nil {
+		return err
+	}
+	return d.engine.checkManifest(manifest)
+}
+
+// ReadImageRequirements implements [driver.Imaging].
+func (i *instance) ReadImageRequirements() ([]byte, error) {
+	return os.ReadFile(filepath.Join(i.process.image.directory, manifestFileName))
 }
 
 // PrepareImage implements [driver.Imaging].

@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 )
 
-// Assemble makes pages hold the image in directory. It writes only the blocks that differ, so
+// Assemble makes pages hold the image. It writes only the blocks that differ, so
 // it is quickest on a file that holds an earlier image, which it assumes nothing about.
-func Assemble(directory string, pages *os.File) error {
-	index, err := os.ReadFile(filepath.Join(directory, indexFileName))
+func (s *Store) Assemble(pages *os.File) error {
+	index, err := os.ReadFile(filepath.Join(s.directory, indexFileName))
 	if err != nil {
 		return err
 	}
@@ -23,7 +23,7 @@ func Assemble(directory string, pages *os.File) error {
 		return err
 	}
 	return forEachParallel(len(blocks), func(index int, buffer []byte) error {
-		data, err := readRuns(directory, blocks[index], buffer[:0])
+		data, err := s.readRuns(blocks[index], buffer[:0])
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func splitIntoBlocks(runs []run) (blocks [][]run, imageBytes int64) {
 }
 
 // readRuns appends the pages of runs to data, which has the capacity.
-func readRuns(directory string, runs []run, data []byte) (_ []byte, err error) {
+func (s *Store) readRuns(runs []run, data []byte) (_ []byte, err error) {
 	files := map[uint64]*os.File{}
 	for _, r := range runs {
 		segment, pages := r.start.getSegment(), data[len(data):][:r.pageCount*pageBytes]
@@ -63,7 +63,7 @@ func readRuns(directory string, runs []run, data []byte) (_ []byte, err error) {
 			continue
 		}
 		if files[segment] == nil {
-			files[segment], err = os.Open(getSegmentPath(directory, segment))
+			files[segment], err = os.Open(getSegmentPath(s.directory, segment))
 			if err != nil {
 				return nil, fmt.Errorf("read segment %d: %w", segment, err)
 			}
@@ -72,6 +72,7 @@ func readRuns(directory string, runs []run, data []byte) (_ []byte, err error) {
 		if _, err := files[segment].ReadAt(pages, r.start.getOffset()); err != nil {
 			return nil, fmt.Errorf("read segment %d: %w", segment, err)
 		}
+		s.decryptPages(pages, r.start)
 	}
 	return data, nil
 }

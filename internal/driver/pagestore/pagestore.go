@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/crypto/xts"
+
 	"github.com/kobalt-orbital/umbra/internal/base/checksum"
 )
 
@@ -42,6 +44,9 @@ var zeroKey = checksum.Compute(make([]byte, pageBytes))
 
 // Store is a directory with one image. It is not safe for concurrent use.
 type Store struct {
+	// Cipher, if set before the first use, encrypts the segments. A page's location is its sector number.
+	Cipher *xts.Cipher
+
 	directory string
 	// segments holds the keys of each segment's pages, and locations is its inverse. Both are nil before LoadKeys.
 	segments    map[uint64][]pageKey
@@ -70,7 +75,7 @@ func (s *Store) LoadKeys() error {
 	_ = forEachParallel(len(entries), func(index int, buffer []byte) error { // It returns no error.
 		numbers[index], _ = strconv.ParseUint(entries[index].Name(), 10, 64)
 		if numbers[index] != 0 {
-			keys[index] = hashSegment(getSegmentPath(s.directory, numbers[index]), buffer)
+			keys[index] = s.hashSegment(numbers[index], buffer)
 		}
 		return nil
 	})
@@ -85,8 +90,8 @@ func (s *Store) LoadKeys() error {
 }
 
 // hashSegment returns the keys of a segment's pages, or nil if it is unreadable.
-func hashSegment(path string, buffer []byte) (keys []pageKey) {
-	file, err := os.Open(path)
+func (s *Store) hashSegment(segment uint64, buffer []byte) (keys []pageKey) {
+	file, err := os.Open(getSegmentPath(s.directory, segment))
 	if err != nil {
 		return nil
 	}
@@ -96,6 +101,7 @@ func hashSegment(path string, buffer []byte) (keys []pageKey) {
 		if err != nil {
 			return nil
 		}
+		s.decryptPages(data, location(segment*segmentPageCount)+location(len(keys)))
 		keys = appendKeys(keys, data)
 		if len(data) < blockBytes {
 			break
@@ -190,6 +196,7 @@ func (s *Store) compactSegments(image []location, writer *segmentWriter) error {
 		if err != nil || len(content) < len(keys)*pageBytes {
 			return cmp.Or(err, fmt.Errorf("segment %d has %d bytes, expected %d pages", segment, len(content), len(keys)))
 		}
+		s.decryptPages(content[:len(keys)*pageBytes], location(segment*segmentPageCount))
 		kept := content[:0]
 		for index, key := range keys {
 			if used[segment].contains(index) {
@@ -244,7 +251,9 @@ func (w *segmentWriter) allocatePage(key pageKey) location {
 	return w.store.addKey(w.store.lastSegment, key)
 }
 
+// writePages may overwrite pages.
 func (w *segmentWriter) writePages(pages []byte) (err error) {
+	w.store.encryptPages(pages, location(w.firstSegment*segmentPageCount+w.writtenCount))
 	for len(pages) > 0 {
 		next := location(w.firstSegment*segmentPageCount + w.writtenCount)
 		if next.getOffset() == 0 {

@@ -31,7 +31,7 @@ func reopenStore(t *testing.T, directory string, expected []byte) *Store {
 	t.Helper()
 	file := require.Value(os.OpenFile(directory+".img", os.O_RDWR|os.O_CREATE, 0o600))
 	defer file.Close()
-	require.NoError(t, Assemble(directory, file))
+	require.NoError(t, New(directory).Assemble(file))
 	if actual := require.Value(os.ReadFile(file.Name())); !bytes.Equal(actual, expected) {
 		t.Fatalf("the image of %d bytes differs from the %d bytes stored", len(actual), len(expected))
 	}

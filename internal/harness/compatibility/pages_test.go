@@ -31,7 +31,7 @@ func (c storedCluster) checkPages(content string) {
 	file, err := os.Create(filepath.Join(c.t.TempDir(), "pages.img"))
 	c.require(err)
 	defer file.Close()
-	c.require(pagestore.Assemble(filepath.Join(content, "pages"), file))
+	c.require(pagestore.New(filepath.Join(content, "pages")).Assemble(file))
 	if actual, err := os.ReadFile(file.Name()); !bytes.Equal(actual, storedPages) {
 		c.t.Errorf("the image has %d bytes (error %v) that differ from the %d stored", len(actual), err, len(storedPages))
 	}
