@@ -94,7 +94,7 @@ func (p *Planner) recordCall(now int64, command *ledgerpb.Command, key callKey, 
 		p.committer.CallRecord = p.appendCallRecord(now, key, pages, ledgerpb.Refusal_REFUSAL_NONE)
 	}
 	result := execute()
-	needsRecord := p.committer.CallRecord != nil || isRefusalOnly && result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND
+	needsRecord := p.committer.CallRecord != nil || isRefusalOnly && (result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND || command.GetRefuse() != ledgerpb.Refusal_REFUSAL_NONE)
 	if needsRecord && isFinalOutcome(result.Refusal) {
 		// The command changed nothing, and must change nothing in a later state either.
 		p.committer.CallRecord, p.committer.Audit = p.appendCallRecord(now, key, pages, result.Refusal), nil

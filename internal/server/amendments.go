@@ -48,8 +48,9 @@ func (s *taskService) amendTask(ctx context.Context, request amendRequest, amend
 	if !s.isUpgraded() {
 		return nil, newUpgradeError("a change to a task")
 	}
+	call := &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: deriveCallID(ctx, describeTask(amend.Key))}
 	readTask := func() (*shardpb.QueryResult, error) {
-		result, _, err := s.submissions.QueryTask(ctx, amend.Key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: amend.Key}})
+		result, _, err := s.submissions.QueryTaskForCall(ctx, amend.Key, call)
 		return result, err
 	}
 	before, err := readTask()
@@ -60,7 +61,6 @@ func (s *taskService) amendTask(ctx context.Context, request amendRequest, amend
 		return nil, err
 	}
 	command.Audit = origin.newAuditRecord(describeTask(amend.Key))
-	call := &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: deriveCallID(ctx, describeTask(amend.Key))}
 	result, err := s.submissions.ExecuteOnTask(ctx, amend.Key, call, command)
 	if err != nil {
 		return nil, err

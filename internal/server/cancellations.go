@@ -38,13 +38,22 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 		TaskCall: &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: callID},
 		Kind:     &ledgerpb.Command_CancelTasks{CancelTasks: &ledgerpb.CancelTasksCommand{CallId: callID, Cancellation: cancellation}},
 	}
+	isComplete, err := s.exchangeCompletion(ctx, tenant, ledgerpb.Refusal_REFUSAL_NONE)
+	if err != nil {
+		return nil, err
+	}
 	results := make([]ledgerpb.Cancellation, s.loadView().ShardCount)
 	err = shardclient.ForEachShard(uint32(len(results)), func(shard uint32) error {
-		if _, err := s.shards.Execute(ctx, shard, command); err != nil {
-			return err
+		if !isComplete {
+			if _, err := s.shards.Execute(ctx, shard, command); err != nil {
+				return err
+			}
 		}
 		return s.awaitCancellation(ctx, shard, ledger.MakeCancellationKey(tenant, callID), &results[shard])
 	})
+	if err == nil {
+		_, err = s.exchangeCompletion(ctx, tenant, completedOutcome)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +64,24 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	}
 	response.StartedAt = convert.ToTimestamp(startedAt)
 	return response, nil
+}
+
+// completedOutcome is the recorded outcome of a call that every shard has finished.
+const completedOutcome = ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS
+
+// exchangeCompletion records outcome on shard 0, unless it is REFUSAL_NONE, and reports whether the call of ctx
+// is recorded as complete. A shard that was added after the call has no record that would stop a delayed attempt.
+func (s *taskService) exchangeCompletion(ctx context.Context, tenant string, outcome ledgerpb.Refusal) (isComplete bool, err error) {
+	// No task has an empty request ID.
+	call := newTaskCall(ctx, &ledgerpb.TaskKey{Tenant: tenant})
+	if call == nil {
+		return false, nil
+	}
+	result, err := s.shards.Execute(ctx, 0, &ledgerpb.Command{TaskCall: call, Kind: &ledgerpb.Command_Refuse{Refuse: outcome}})
+	if result.GetRefusal() == completedOutcome {
+		return true, nil
+	}
+	return false, err
 }
 
 func describeCancellation(cancellation *ledgerpb.Cancellation) string {

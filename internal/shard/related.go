@@ -52,8 +52,8 @@ func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledger
 	command, related := queued.command, map[string]*ledgerpb.Task(nil)
 	switch {
 	case finished != nil && getAmendment(command) == nil:
-		return answerFromFinishedTask(command, finished), nil
-	case finished != nil && finished.Status != ledgerpb.Status_STATUS_FORWARDED && store.IsRetained(finished, c.state.Policy(), now):
+		result = c.planner.RecordAnswer(now, command, finished, answerFromFinishedTask(command, finished))
+	case finished != nil && finished.Status != ledgerpb.Status_STATUS_FORWARDED && !c.hasExpired(finished, now):
 		related, err = c.findFinishedDependencies(queued.call, finished.Tenant, finished.Spec)
 		related[finished.RequestId] = finished
 	case queued.call.dependencyIndexes != nil && command.GetSubmit() != nil && command.GetSubmit().ForwardTo == nil:
@@ -120,7 +120,7 @@ func (c *Core) repeatLostRequeues(now int64, inventory *ledgerpb.InventoryReport
 			finished = lookup.Tasks[0]
 		}
 		// The store may be deleting the rows of a task that is past its retention.
-		if finished != nil && store.IsRetained(finished, c.state.Policy(), now) {
+		if finished != nil && !c.hasExpired(finished, now) {
 			c.planner.RepeatLostRequeue(now, finished, version)
 		}
 	}

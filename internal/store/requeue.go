@@ -13,11 +13,6 @@ import (
 // A requeued task becomes live again under its id, although tableExpiry already lists its rows.
 // Those lists are not edited. Its row in tableRequeues has the time from which a list is valid for it.
 
-// IsRetained reports whether no replica can have deleted the finished task by the ledger time now.
-func IsRetained(task *ledgerpb.Task, policy *ledgerpb.Policy, now int64) bool {
-	return now < task.FinishedAt+getRetention(policy)
-}
-
 // reopenTask undoes the end of finished, a record without its spec.
 func (w *writer) reopenTask(finished *ledgerpb.Task) {
 	for _, table := range finishedTables {

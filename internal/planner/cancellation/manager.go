@@ -186,6 +186,8 @@ func (m *Manager) enforceCancellation(transaction *ledgerpb.Transaction, task *l
 	}
 	task.Reset()
 	proto.Merge(task, m.cancelTask(transaction.Time, old))
+	// The log omits a large spec only if the records share it.
+	task.Spec = old.Spec
 	return true
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // DefaultObjectRetention is for how many milliseconds results and artifacts are kept.
-const DefaultObjectRetention = 7 * 24 * 3_600_000
+const DefaultObjectRetention = ledger.DefaultObjectRetention
 
 // AcceptResult adds the final outputs and logs of an exit to the transaction.
 // task is a new record that still has the exiting instance's cell and epoch.

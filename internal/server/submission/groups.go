@@ -55,6 +55,7 @@ func MakeGroupKey(tenant, group string) *ledgerpb.TaskKey {
 // SubmitGroups is SubmitToHomes for submissions that have a group. It decides each after those that
 // it depends on, and refuses all of a group's submissions if they have a cycle. An entry may already have an error.
 func (r *Router) SubmitGroups(ctx context.Context, submissions []*Entry, finish FinishFunc) {
+	r.refreshUnknownPlatforms(ctx, submissions)
 	var groups [][]*Entry
 	indexes := map[groupName]int{}
 	for _, entry := range submissions {

@@ -65,30 +65,6 @@ func (r *Router) queryHome(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 	}
 }
 
-// ExecuteOnTask runs command on the shard that owns the task. The task's home records a call
-// that found no task, so that a delayed attempt of it cannot change a task that is submitted later.
-func (r *Router) ExecuteOnTask(ctx context.Context, key *ledgerpb.TaskKey, call *ledgerpb.TaskCall, command *ledgerpb.Command) (*ledgerpb.Result, error) {
-	_, owner, err := r.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
-	home := r.LoadView().FindHomes(key.Tenant, key.RequestId).Current
-	executeRefusal := func(refusal ledgerpb.Refusal) error {
-		_, err := r.Shards.Execute(ctx, home, &ledgerpb.Command{TaskCall: call, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}})
-		return err
-	}
-	switch {
-	case call != nil && status.Code(err) == codes.NotFound:
-		if recordErr := executeRefusal(ledgerpb.Refusal_REFUSAL_NOT_FOUND); status.Code(recordErr) != codes.NotFound {
-			err = recordErr
-		}
-	case call != nil && err == nil && owner != home:
-		err = executeRefusal(ledgerpb.Refusal_REFUSAL_NONE)
-	}
-	if err != nil {
-		return nil, err
-	}
-	command.TaskCall = call
-	return r.Shards.Execute(ctx, owner, command)
-}
-
 // resolveConflict returns the pointer to follow although shard refused submit
 // for its spec, or else an error. A failure may leave a pointer whose task was
 // never decided, and reads say that such a task does not exist. So only the

@@ -54,6 +54,7 @@ func IgnoreFinished([]*Entry) {}
 
 // SubmitToHomes returns once each of submissions has been passed to finish.
 func (r *Router) SubmitToHomes(ctx context.Context, submissions []*Entry, finish FinishFunc) {
+	r.refreshUnknownPlatforms(ctx, submissions)
 	current := r.LoadView()
 	for _, entry := range submissions {
 		entry.destination = current.FindHomes(entry.Command.Tenant, entry.Command.RequestId)
@@ -61,6 +62,19 @@ func (r *Router) SubmitToHomes(ctx context.Context, submissions []*Entry, finish
 		r.routeSubmission(current, entry.Command, entry.Home)
 	}
 	r.executeSubmissions(ctx, current, submissions, finish)
+}
+
+// refreshUnknownPlatforms tries to update the directory if it lacks a platform of submissions. Any shard but the platform's would reject the task for good.
+func (r *Router) refreshUnknownPlatforms(ctx context.Context, submissions []*Entry) {
+	current := r.LoadView()
+	for _, entry := range submissions {
+		for _, platform := range entry.Command.Spec.GetPlatforms() {
+			if _, isKnown := current.Platforms[platform]; !isKnown {
+				r.RefreshDirectory(ctx)
+				return
+			}
+		}
+	}
 }
 
 // executeSubmissions runs one batch for each destination that submissions have, concurrently.

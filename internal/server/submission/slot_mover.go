@@ -35,6 +35,8 @@ type slotScan struct {
 	slots      *shardpb.SlotSet
 	pageToken  []byte
 	isComplete bool
+	// hasCopiedCalls is set when the scan passes from the refused calls to the request IDs.
+	hasCopiedCalls bool
 }
 
 // CopyRequestIDs completes the move in progress, if this server leads shard 0.
@@ -85,6 +87,14 @@ func (m *SlotMover) resumeScan(ctx context.Context, current *directory.View, sca
 	for !scan.isComplete {
 		if !m.IsLeader() || m.LoadView().SlotTableVersion != m.slotTableVersion {
 			return fmt.Errorf("the server no longer leads the move to slot_table_version=%d", m.slotTableVersion)
+		}
+		if !scan.hasCopiedCalls {
+			nextPageToken, err := m.copyRefusedCalls(ctx, current, scan.source, scan.pageToken)
+			if err != nil {
+				return fmt.Errorf("copy refused calls from shard %d: %w", scan.source, err)
+			}
+			scan.pageToken, scan.hasCopiedCalls = nextPageToken, len(nextPageToken) == 0
+			continue
 		}
 		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: scan.slots}, PageSize: shardclient.MaxPageSize, PageToken: scan.pageToken}
 		nextPageToken, err := m.importPage(ctx, current, scan.source, query)

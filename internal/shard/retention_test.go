@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Another replica may delete the task as soon as the first policy commits.
+func TestTaskThatExpiredUnderAnEarlierPolicyIsNotRequeued(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	submit := makeSubmit("a", "task")
+	submit.GetSubmit().Spec.Deadline = startTime
+	f.submit(submit)
+	f.settle()
+	f.log.now += 5000
+	for _, retention := range []int64{2000, 60_000} {
+		f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{TaskRetention: retention}}})
+	}
+
+	requeue := f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_Requeue{Requeue: &ledgerpb.AmendCommand{
+		Key: &ledgerpb.TaskKey{Tenant: "a", RequestId: "task"}, Changes: &ledgerpb.Amendment{Deadline: startTime + 1e7},
+	}}})
+
+	if f.settle(); requeue.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NOT_FOUND {
+		t.Errorf("result = %v, expected REFUSAL_NOT_FOUND", requeue.results[0])
+	}
+}
