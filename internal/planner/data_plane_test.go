@@ -438,7 +438,7 @@ func TestArtifactIsKeptWhilePinnedAndThenExpires(t *testing.T) {
 
 	d.advance(2 * minute)
 	change(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Delete{Delete: true}}, pb.Refusal_REFUSAL_WRONG_STATE)
-	d.advance(minute + second)
+	change(newUnpin(d.state.Object(object.Id)), pb.Refusal_REFUSAL_NONE)
 
 	if object := d.state.FindArtifact("tenant", "scene"); object != nil {
 		t.Errorf("artifact = %v, expected it to have expired", object)

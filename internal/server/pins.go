@@ -19,8 +19,8 @@ import (
 )
 
 // A submission pins its inputs until its deadline before any shard has decided it,
-// and the artifact's shard never hears how the task ends. So a pin is an upper
-// bound, which is lowered to what the unfinished tasks of all shards need. That is
+// and the artifact's shard never hears how the task ends. So a pin holds
+// until it is lowered to what the unfinished tasks of all shards need. That is
 // safe once every shard refuses the submissions that have pinned and are not yet decided.
 const (
 	pinSweepInterval = 30 * time.Second
@@ -113,7 +113,7 @@ func (s *Server) lowerLedPins(ctx context.Context) error {
 			continue
 		}
 		if err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifacts{}}, func(page *shardpb.QueryResult) {
-			pinned = append(pinned, slices.DeleteFunc(page.Objects, func(artifact *ledgerpb.Object) bool { return artifact.PinnedUntil <= page.Time })...)
+			pinned = append(pinned, slices.DeleteFunc(page.Objects, func(artifact *ledgerpb.Object) bool { return artifact.PinnedUntil == 0 })...)
 		}); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 const (
@@ -52,13 +53,21 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		}
 		object.PinnedUntil = min(old.PinnedUntil, kind.Unpin.PinnedUntil)
 	case *ledgerpb.ArtifactCommand_Delete:
-		if old.PinnedUntil > now {
-			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task whose deadline is at most %d s away",
-				command.Name, (old.PinnedUntil-now+999)/1000)
+		if m.getPinExpiry(old) > now {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task", command.Name)
 		}
 		object.Deleted = true
 	}
 	return m.commitObject(now, object)
+}
+
+// getPinExpiry returns until when the artifact is pinned. PinnedUntil is a deadline in another shard's time, so
+// only an unpin, which follows a scan of the unfinished tasks, ends the pin. A server of 0.1.0 sends none.
+func (m *Manager) getPinExpiry(artifact *ledgerpb.Object) int64 {
+	if artifact.PinnedUntil != 0 && m.IsUpgraded() {
+		return timeline.Forever
+	}
+	return artifact.PinnedUntil
 }
 
 func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, existing *ledgerpb.Object) *ledgerpb.Result {

@@ -166,7 +166,7 @@ func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
 	if object.ExpiresAt == 0 || m.consumerCounts[object.Id] > 0 {
 		return timeline.Forever
 	}
-	return max(object.ExpiresAt, object.PinnedUntil)
+	return max(object.ExpiresAt, m.getPinExpiry(object))
 }
 
 // isFullyReplicated reports whether the object has exactly the replicas that it needs.
