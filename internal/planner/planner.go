@@ -267,6 +267,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 	switch kind := report.GetKind().(type) {
 	case *ledgerpb.Report_Progress:
 		return p.recordProgress(now, report.Cell, kind.Progress)
+	case *ledgerpb.Report_JobEnd:
+		return p.recordJobEnd(now, report.Cell, kind.JobEnd)
 	case *ledgerpb.Report_Exit:
 		return p.recordExit(now, report.Cell, kind.Exit)
 	case *ledgerpb.Report_Checkpoint:

@@ -211,7 +211,7 @@ func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level pr
 		candidate := &c.candidates[index]
 		candidate.rank = p.classifyTaskAgainst(candidate.task, p.getTenant(candidate.task.Tenant), preemptor)
 		candidate.setPermissions(c.now, task, c.rank, level)
-		candidate.canEvict = candidate.canLoseProfile && (level != preemptNone || c.evictsOverruns)
+		candidate.canEvict = candidate.canLoseProfile && !candidate.task.HasJobEnded && (level != preemptNone || c.evictsOverruns)
 		isProtected := candidate.rank == classCritical || c.rank.isBeyondShare() && !candidate.rank.isBeyondShare()
 		if canRelocate && candidate.isRunning && !isProtected && p.isRelocatable(c.now, candidate.task, task) {
 			candidate.isRelocatable = true

@@ -29,6 +29,9 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if refusal != nil {
 		return refusal
 	}
+	if old.HasJobEnded {
+		return commit.EmptyResult
+	}
 	task := lifecycle.CopyTask(old)
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
@@ -46,6 +49,17 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		// Preemption reads the whole cell, so it is left to the task's retry, behind which no exit waits.
 		p.continueTask(now, task, preemptNone)
 	}
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// recordJobEnd protects an instance whose job has ended until it has replicated its result.
+func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil || old.HasJobEnded || !p.committer.HasVersion3() {
+		return cmp.Or(refusal, commit.EmptyResult)
+	}
+	task := lifecycle.CopyTask(old)
+	lifecycle.RecordJobEnd(now, task)
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 

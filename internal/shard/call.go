@@ -81,6 +81,8 @@ func getInstance(report *ledgerpb.Report) *ledgerpb.Instance {
 	switch kind := report.GetKind().(type) {
 	case *ledgerpb.Report_Exit:
 		return kind.Exit.GetInstance()
+	case *ledgerpb.Report_JobEnd:
+		return kind.JobEnd.GetInstance()
 	case *ledgerpb.Report_Checkpoint:
 		return kind.Checkpoint.GetInstance()
 	case *ledgerpb.Report_Progress:

@@ -145,7 +145,7 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 		if version == nil {
 			return core.Result{Status: core.StatusLost}
 		}
-		started.jobState = version.state
+		started.jobState, started.resumePoint = version.state, version.state
 		a.fleet.counters["jobs restored"]++
 		if len(ledger.GetPoints(operation.Task)) > 0 {
 			a.fleet.counters["jobs restored from a recovery point"]++
@@ -156,29 +156,43 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 }
 
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
-	job := a.jobs[operation.ID]
+	job, isResult := a.jobs[operation.ID], operation.Purpose == core.PurposeResult
 	job.advanceRewriting(a.fleet.Now())
 	if job.hasRun || job.share > 0 {
-		output := &umbrav1.Output{Name: job.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
-		a.cell.shard.stagedOutputs[output.Digest] = output
-		job.lastDigest = output.Digest
-		job.hasRun = false
-		result.Outputs = []*umbrav1.Output{output}
+		job.hasRun, job.stagedOutputs = false, append(job.stagedOutputs, a.stageOutput(&job.jobState))
 	}
 	if a.cell.disk.isFull {
-		result.Status = core.StatusFailed
-		return result
+		return core.Result{Status: core.StatusFailed}
 	}
 	if operation.HasFailed && a.cell.disk.isLowOnSpace {
 		result.SuspectedCellFault = "the disk is low on space"
 	}
-	tree := []byte("tree:" + job.lastDigest)
-	result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: tree, ResultBytes: 100}
-	if operation.Purpose != core.PurposeResult {
-		result.Content.StateTree, result.Content.StateBytes = tree, operation.Task.Spec.StateBytes
+	lacksOutput := isResult && !operation.HasFailed && job.task.Spec.Exec != nil && a.fleet.DrawPercent(5)
+	state, hasFailed := job.jobState, operation.HasFailed || lacksOutput
+	if hasFailed {
+		state = job.resumePoint
+	} else if operation.Purpose != core.PurposePrecopy {
+		job.resumePoint, result.Outputs, job.stagedOutputs = state, job.stagedOutputs, nil
 	}
-	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: job.jobState})
+	result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultBytes: 100}
+	if !isResult || hasFailed {
+		result.Content.StateTree, result.Content.StateBytes = []byte("tree:"+state.lastDigest), operation.Task.Spec.StateBytes
+	}
+	if lacksOutput {
+		result.Failure, result.OutputsAheadCount = "a declared output is missing", 1
+		result.Outputs = []*umbrav1.Output{a.stageOutput(&state)}
+	}
+	result.Content.ResultTree = []byte("tree:" + state.lastDigest)
+	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: state})
 	return result
+}
+
+// stageOutput returns the output that follows the last one of state, and records it there.
+func (a *agent) stageOutput(state *jobState) *umbrav1.Output {
+	output := &umbrav1.Output{Name: state.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
+	a.cell.shard.stagedOutputs[output.Digest] = output
+	state.lastDigest = output.Digest
+	return output
 }
 
 // findReachableAgent returns the named cell's agent if it can exchange data with this one.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -15,7 +16,10 @@ const programInterval = 250 * time.Millisecond
 type job struct {
 	task *ledgerpb.Task
 	jobState
-	share float64
+	// resumePoint is the state of the last version other than a pre-copy, and stagedOutputs lists the outputs since then.
+	resumePoint   jobState
+	stagedOutputs []*umbrav1.Output
+	share         float64
 	// advancedAt is the time up to which rewrittenShare is counted.
 	advancedAt time.Duration
 	// hasRun is set if the job has had power since its last capture.
@@ -53,15 +57,20 @@ func (a *agent) runPrograms() {
 		neededPercent := [...]int64{50, 90, 130, 300}[task.Id%4]
 		switch isFailing := w.DrawPercent(2); {
 		case isFailing:
-			job.hasExited = true
-			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{Code: 1})
+			a.endProgram(job, driver.Exit{Code: 1})
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
-			job.hasExited = true
-			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{})
+			a.endProgram(job, driver.Exit{})
 		case w.DrawPercent(5) || job.isSignalled && w.DrawPercent(30):
 			job.requestID, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 		}
 	}
+}
+
+// endProgram reports the end of a program at once, and its exit after the time that a sandbox takes to close.
+func (a *agent) endProgram(job *job, exit driver.Exit) {
+	job.hasExited = true
+	a.core.NotifyEnd(a.getTime(), job.task.Id, job.task.Epoch)
+	a.Schedule(a.fleet.DrawDuration(0, programInterval), func() { a.core.NotifyExit(a.getTime(), job.task.Id, job.task.Epoch, exit) })
 }
 
 // SetPowerShare implements core.Effects.

@@ -187,6 +187,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkDecision(old, task)
 		l.checkPipeline(old, task)
 		l.checkPoints(old, task)
+		l.checkResult(old, task)
 		l.checkCheckpoint(old, task)
 	}
 	l.recordOwner(task)

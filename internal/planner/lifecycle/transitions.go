@@ -31,9 +31,9 @@ func TrimOverrun(task *ledgerpb.Task, workDone int64) {
 	}
 }
 
-// WithdrawReservation takes the reservation from task, a new record. An instance stays on its cell if it may be suspended.
+// WithdrawReservation takes the reservation from task, a new record. An instance stays on its cell if it may be suspended, or if its job has ended.
 func WithdrawReservation(now int64, task *ledgerpb.Task) {
-	if ledger.IsStarted(task) && !task.Spec.ForbidSuspension {
+	if ledger.IsStarted(task) && (!task.Spec.ForbidSuspension || task.HasJobEnded) {
 		ReplaceProfile(now, task, nil)
 	} else {
 		ReleaseCell(now, task)
@@ -54,7 +54,15 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 func FenceInstance(now int64, task *ledgerpb.Task) {
 	RewindProgress(now, task)
 	task.Epoch++
-	task.Move = nil
+	task.Move, task.HasJobEnded = nil, false
+}
+
+// RecordJobEnd sets HasJobEnded in task, a new record of a started task, and ends its move and its deferral.
+func RecordJobEnd(now int64, task *ledgerpb.Task) {
+	task.Move, task.HasJobEnded = nil, true
+	if !ledger.IsAccepting(task.Decision.Outcome) {
+		AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET}).Cell = task.Cell
+	}
 }
 
 // WithoutMove returns the next revision of old, with its move aborted.
@@ -65,7 +73,11 @@ func WithoutMove(old *ledgerpb.Task) *ledgerpb.Task {
 }
 
 // DeferOrReject gives task, a new record, its next decision: a rejection if it has no reservation and has expired.
+// A task whose job has ended needs no reservation, and keeps its decision.
 func DeferOrReject(now int64, task *ledgerpb.Task, cause Cause) {
+	if task.HasJobEnded {
+		return
+	}
 	if len(task.Reservation) == 0 && now >= ComputeExpiry(task) {
 		RejectTask(now, task, cause)
 	} else {
@@ -79,7 +91,7 @@ func FinishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
 	task.Status = status
 	task.FinishedAt = now
 	task.Reservation = nil
-	task.Move = nil
+	task.Move, task.HasJobEnded = nil, false
 	if task.StartedAt == 0 {
 		task.Cell = ""
 	}
@@ -108,6 +120,11 @@ func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
 	task.NeededBy = 0
 	task.ExitCode, task.Failure = nil, ""
 	task.FailedAttempts, task.Restart = 0, nil
+	if content := task.Checkpoint.GetContent(); ledger.HasData(content) && len(content.StateTree) == 0 {
+		// An earlier release gave a result without a state the work of its attempt.
+		task.Checkpoint = ledger.CopyMessage(task.Checkpoint)
+		task.Checkpoint.WorkDone = 0
+	}
 	task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
 	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
 	TrimOverrun(task, task.WorkDone)

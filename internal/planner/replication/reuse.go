@@ -32,6 +32,10 @@ func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb
 	if ledger.HasData(content) && (old == nil || len(old.Content.GetStateTree()) < len(content.StateTree)) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the checkpoint of task %q is no longer stored; submit it under a new request_id", task.RequestId)
 	}
+	if count := ledger.CountOutputsAhead(task.Checkpoint); count > 0 {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+			"task %q has committed %d outputs that its stored state does not cover, and would produce them again; submit it under a new request_id", task.RequestId, count)
+	}
 	if old == nil {
 		return nil
 	}

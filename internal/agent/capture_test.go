@@ -1,0 +1,156 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// scriptedProgram is a driver, and its only instance.
+type scriptedProgram struct {
+	driver.Instance
+	driver.Cooperating
+	t            *testing.T
+	workspace    *workspace
+	sequence     uint64
+	staged       []*umbrav1.Output
+	isConsistent bool
+	declared     []*umbrav1.Output
+	declaredErr  error
+}
+
+func (p *scriptedProgram) Start(context.Context, driver.Job) (driver.Instance, error) { return p, nil }
+func (p *scriptedProgram) IsStateConsistent() bool                                    { return p.isConsistent }
+func (*scriptedProgram) MustRestart() bool                                            { return false }
+func (*scriptedProgram) Resume()                                                      {}
+func (*scriptedProgram) Stop()                                                        {}
+
+func (p *scriptedProgram) Pause(context.Context, int64) (staged []*umbrav1.Output, _ error) {
+	staged, p.staged = p.staged, nil
+	return staged, nil
+}
+
+func (p *scriptedProgram) StageDeclaredOutputs(context.Context) ([]*umbrav1.Output, error) {
+	return p.declared, p.declaredErr
+}
+
+type healthyDisk struct{}
+
+func (healthyDisk) CheckWrite() error { return nil }
+func (healthyDisk) DelaySync()        {}
+
+func startScriptedProgram(t *testing.T) *scriptedProgram {
+	p := &scriptedProgram{t: t, isConsistent: true}
+	a := &agent{Config: Config{DataDirectory: t.TempDir(), ExecDriver: p, Disk: healthyDisk{}, Logger: slog.New(slog.DiscardHandler)}}
+	a.sensor, a.metrics = newSensor(a), require.Value(newMetrics(a))
+	c := require.Value(newCell(a, "p0-c0", "p0", nil))
+	c.close()
+	p.workspace = c.getWorkspace(1)
+	require.Value(p.workspace.startInstance(t.Context(), &ledgerpb.Task{Id: 1, Epoch: 1, Spec: &ledgerpb.Spec{Exec: &umbrav1.ExecJob{}}}))
+	return p
+}
+
+// runStep stages an output, and records its name as the state.
+func (p *scriptedProgram) runStep(name string) *umbrav1.Output {
+	job, output := p.workspace.job, &umbrav1.Output{Name: name}
+	path := filepath.Join(job.ResultDirectory, driver.OutputDirectoryName, name)
+	require.NoError(p.t, errors.Join(
+		os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(name), 0o600), os.WriteFile(filepath.Join(job.StateDirectory, "step"), []byte(name), 0o600)))
+	p.staged = append(p.staged, output)
+	return output
+}
+
+// captureVersion describes what a job would restore from the captured version, or returns the capture's status.
+func (p *scriptedProgram) captureVersion(ctx context.Context, operation core.Operation) string {
+	p.sequence++
+	operation.Kind, operation.ID, operation.Task = core.OperationCapture, 1, p.workspace.job.Task
+	operation.Content, operation.WorkDone = &ledgerpb.Content{Epoch: 1, Sequence: p.sequence}, int64(p.sequence)
+	result := p.workspace.cell.runOperation(ctx, &operation)
+	if result.Status != core.StatusOK {
+		return result.Status.String()
+	}
+	restored := locateDirectories(p.t.TempDir())
+	for kind, directory := range map[checkpoint.TreeKind]string{checkpoint.StateTree: restored.StateDirectory, checkpoint.ResultTree: restored.ResultDirectory} {
+		require.NoError(p.t, p.workspace.cell.store.NewRestorer(1, kind, directory).Restore(ctx, getVersion(result.Content)))
+	}
+	state, _ := os.ReadFile(filepath.Join(restored.StateDirectory, "step"))
+	entries := require.Value(fs.Glob(os.DirFS(filepath.Join(restored.ResultDirectory, driver.OutputDirectoryName)), "*"))
+	return fmt.Sprintf("state=%s work=%d entries=%v added=%d ahead=%d", state, operation.WorkDone-result.UnsavedWork, entries, len(result.Outputs), result.OutputsAheadCount)
+}
+
+func TestVersionHasTheOutputsAndTheWorkOfItsState(t *testing.T) {
+	const firstInstant = "state=a work=1 entries=[a] added=0 ahead=0"
+	periodic, precopy := core.Operation{Purpose: core.PurposePeriodic}, core.Operation{Purpose: core.PurposePrecopy}
+	success, failure := core.Operation{Purpose: core.PurposeResult}, core.Operation{Purpose: core.PurposeResult, HasFailed: true}
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, test := range map[string]struct {
+		prepare   func(*scriptedProgram)
+		operation core.Operation
+		expected  string
+	}{
+		"timeout":                     {func(*scriptedProgram) {}, failure, firstInstant},
+		"failure after a pre-copy":    {func(p *scriptedProgram) { p.captureVersion(t.Context(), precopy) }, failure, firstInstant},
+		"checkpoint after a pre-copy": {func(p *scriptedProgram) { p.captureVersion(t.Context(), precopy) }, periodic, "state=b/1 work=3 entries=[a b] added=1 ahead=0"},
+		"repeated state after a failed capture": {func(p *scriptedProgram) {
+			p.captureVersion(cancelled, periodic)
+			p.isConsistent = false
+		}, core.Operation{Purpose: core.PurposeHandoff}, firstInstant},
+		"missing declared output": {func(p *scriptedProgram) {
+			p.declared, p.declaredErr = []*umbrav1.Output{{Name: "a"}, p.runStep("c")}, fs.ErrNotExist
+		}, success, "state=a work=1 entries=[a c] added=1 ahead=1"},
+		"success after a full disk": {func(p *scriptedProgram) {
+			p.declaredErr = syscall.ENOSPC
+			p.captureVersion(t.Context(), success)
+			p.declared, p.declaredErr = []*umbrav1.Output{p.runStep("c")}, nil
+		}, success, "state= work=3 entries=[a b c] added=2 ahead=0"},
+		"damaged output": {func(p *scriptedProgram) {
+			require.NoError(p.t, os.WriteFile(filepath.Join(p.workspace.job.ResultDirectory, driver.OutputDirectoryName, "a"), []byte("X"), 0o600))
+		}, periodic, core.StatusDiskAtFault.String()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startScriptedProgram(t)
+			p.runStep("a")
+			p.captureVersion(t.Context(), periodic)
+			p.runStep("b/1")
+			test.prepare(p)
+			if actual := p.captureVersion(t.Context(), test.operation); actual != test.expected {
+				t.Errorf("version has %s, expected %s", actual, test.expected)
+			}
+		})
+	}
+}
+
+func TestFailureWithoutACheckpointSavesNoWork(t *testing.T) {
+	p := startScriptedProgram(t)
+	p.runStep("a")
+	const expected = "state= work=0 entries=[] added=0 ahead=0"
+	if actual := p.captureVersion(t.Context(), core.Operation{Purpose: core.PurposeResult, HasFailed: true}); actual != expected {
+		t.Errorf("result has %s, expected %s", actual, expected)
+	}
+}
+
+func TestShutdownKeepsUnsavedLogs(t *testing.T) {
+	w := startScriptedProgram(t).workspace
+	require.NoError(t, os.Mkdir(getLogDirectory(w.job), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(getLogDirectory(w.job), "stdout.1.0"), []byte("line"), 0o600))
+
+	require.NoError(t, w.cell.removeWorkspaces())
+
+	if content, err := os.ReadFile(filepath.Join(w.cell.getLogDirectory(1, 1), "stdout.1.0")); string(content) != "line" {
+		t.Errorf("log = %q, error = %v, expected its line", content, err)
+	}
+}

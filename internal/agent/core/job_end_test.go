@@ -1,0 +1,98 @@
+package core_test
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// startLimitedProgram starts a program whose max_duration is 10 s.
+func (h *harness) startLimitedProgram() (*pb.Task, *pb.Object) {
+	task, object := newTask(1, 100*watt, 10*second), newObject(1, nil)
+	task.Spec.StateBytes, task.Spec.Exec = 20e6, &umbrav1.ExecJob{}
+	h.put(task, object)
+	h.complete(core.OperationStart, core.Result{})
+	return task, object
+}
+
+func (h *harness) notifyEnd() {
+	h.cell.NotifyEnd(h.now, 1, 1)
+	h.cell.Advance(h.now)
+}
+
+// expectSuccess reports exit status 0, and returns the exit report that follows the result.
+func (h *harness) expectSuccess() *pb.ExitReport {
+	h.Helper()
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+	h.replicate("a", "b")
+	exit := takeReport(h, (*pb.Report).GetExit)
+	if checkpoints := takeReports(h, (*pb.Report).GetCheckpoint); exit.ExitCode != 0 || exit.Failure != "" || len(checkpoints) > 0 {
+		h.Fatalf("exit = %v after the checkpoints %v, expected only a success", exit, checkpoints)
+	}
+	return exit
+}
+
+func TestEndIsReportedUntilTheRecordShowsIt(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startLimitedProgram()
+	h.elapse(second)
+	h.notifyEnd()
+	takeReport(h, (*pb.Report).GetJobEnd)
+	h.elapse(second)
+	takeReport(h, (*pb.Report).GetJobEnd)
+	task.HasJobEnded = true
+	h.put(task)
+	if h.elapse(60 * second); len(h.reports) > 0 {
+		t.Errorf("reports = %v, expected none", h.reports)
+	}
+	if exit := h.expectSuccess(); exit.WorkDone != 100*watt*second {
+		t.Errorf("work_done = %d, expected that of the second until the end", exit.WorkDone)
+	}
+}
+
+func TestHandoffThatFindsTheJobEndedIsNotReported(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startLimitedProgram()
+	task.Move = newMove(7)
+	h.put(task)
+	h.capture(core.PurposePrecopy)
+	h.replicate("a", "b")
+	h.notifyEnd()
+	h.capture(core.PurposeHandoff)
+	h.expectNoOperation(core.OperationReplicate)
+	h.expectSuccess()
+}
+
+func TestTimeoutThatFindsTheJobEndedYieldsToItsExit(t *testing.T) {
+	h := newHarness(t)
+	h.startLimitedProgram()
+	h.elapse(11 * second)
+	h.notifyEnd()
+	h.capture(core.PurposeResult)
+	h.expectSuccess()
+}
+
+func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startLimitedProgram()
+	h.elapse(5 * second)
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.complete(core.OperationCapture, core.Result{
+		Content: newContent(1, 1), UnsavedWork: 100 * watt * 3 * second, Failure: "missing", Outputs: []*umbrav1.Output{{}}, OutputsAheadCount: 1,
+	})
+
+	restarted := newDisconnectedHarness(t, core.Config{Exits: []*pb.ExitReport{h.savedExits[1]}})
+	restarted.connect(task, object)
+	restarted.replicate("a", "b")
+
+	exit := takeReport(restarted, (*pb.Report).GetExit)
+	if exit.Failure != "missing" || exit.Result.WorkDone != 100*watt*2*second || exit.Result.OutputsAheadCount != 1 {
+		t.Errorf("exit = %v, expected a failure whose result has 2 s of work and one output ahead", exit)
+	}
+}
