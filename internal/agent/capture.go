@@ -108,7 +108,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		}
 		if request.Metadata, err = json.Marshal(snapshotLabel{
 			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
-			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(request), Exit: describeExit(operation.Exit, result),
+			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(ctx, operation, request), Exit: describeExit(operation.Exit, result),
 		}); err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
 }
 
 // describeImage returns the image in the state tree that request captures or repeats. It is nil except in process mode.
-func (w *workspace) describeImage(request checkpoint.CaptureRequest) *ledgerpb.Image {
+func (w *workspace) describeImage(ctx context.Context, operation *core.Operation, request checkpoint.CaptureRequest) *ledgerpb.Image {
 	imaging, isImaging := w.instance.(driver.Imaging)
 	if !isImaging || !ledger.HasProcessLayout(w.job.Task.Spec) {
 		return nil
@@ -183,6 +183,8 @@ func (w *workspace) describeImage(request checkpoint.CaptureRequest) *ledgerpb.I
 	if request.RepeatStateOf != nil {
 		snapshot, _ := w.cell.store.GetSnapshot(request.Object, *request.RepeatStateOf) // The capture fails without it, unless it is the empty tree.
 		image = describeSnapshot(snapshot).Image
+	} else if image != nil {
+		failure = w.findTargetRefusal(ctx, operation, imaging)
 	}
 	return &ledgerpb.Image{EngineId: image.GetEngineId(), IsOptional: image.GetIsOptional(), Failure: core.SanitizeMessage(failure)}
 }
