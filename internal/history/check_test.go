@@ -324,6 +324,12 @@ var violatingHistories = []struct {
 	{RuleInsufficientCopies, "lost holder", func(f *fixture) {
 		f.cells = append(f.cells, newCellCommit(newPosition(5*second), "p0-c1", CellLost, fullLimit))
 	}},
+	{RuleInsufficientCopies, "quarantined holder", func(f *fixture) {
+		f.cells = append(f.cells, newCellCommit(newPosition(5*second), "p0-c1", "CELL_STATE_QUARANTINED", fullLimit))
+	}},
+	{RuleInsufficientCopies, "failing cell outside a move", func(f *fixture) {
+		f.cells = append(f.cells, newCellCommit(newPosition(5*second), "p0-c0", "CELL_STATE_DEGRADED", fullLimit))
+	}},
 	{RuleInsufficientCopies, "one platform", func(f *fixture) { f.cells[2].Cells[0].Platform = "p0" }},
 	{RuleCheckpointLost, "checkpoint rolled back", func(f *fixture) { f.getJob(2).Checkpoint = Checkpoint{} }},
 	{RuleCheckpointLost, "last copy deleted", func(f *fixture) {

@@ -101,7 +101,7 @@ func (t *taskChecker) checkCheckpoint(previous, revision *Revision) {
 	}
 	t.checkOutputs(previous, revision, addedCount)
 	if checkpoint.HasState || len(checkpoint.Holders) > 0 {
-		t.checkCopies(previous.Cell, revision)
+		t.checkCopies(previous, revision)
 	}
 }
 
@@ -116,18 +116,18 @@ func (t *Task) getStagedOutputs(after, through Version) []Output {
 	return outputs
 }
 
-// checkCopies checks a new checkpoint's holders. source counts even if it is failing.
-func (t *taskChecker) checkCopies(source string, revision *Revision) {
-	checkpoint := revision.Checkpoint
+// checkCopies checks a new checkpoint's holders. The job's cell counts even if it is failing, but only in a move or if no cell is healthy.
+func (t *taskChecker) checkCopies(previous, revision *Revision) {
+	checkpoint, ready := revision.Checkpoint, t.run.health.countReady(revision.Position)
+	countsSource := previous.State == StateMoving || revision.IsStarted() && revision.Cell != previous.Cell || ready.cellCount == 0
 	cells, platforms := map[string]bool{}, map[string]bool{}
 	for _, holder := range checkpoint.Holders {
 		state, platform := t.run.health.getCell(holder, revision.Position)
-		if holder == source || state == CellReady || state == CellUnreachable || state == CellQuarantined {
+		if holder == previous.Cell && countsSource || state == CellReady || state == CellCordoned || state == CellUnreachable {
 			cells[holder], platforms[platform] = true, true
 		}
 	}
 	t.checkVerification(checkpoint, revision)
-	ready := t.run.health.countReady(revision.Position)
 	if len(cells) < max(1, min(requiredCopies, ready.cellCount)) || len(platforms) < min(requiredPlatforms, ready.platformCount) {
 		t.report(RuleInsufficientCopies, revision.Received, "the holders %v of checkpoint %v are %d healthy cells on %d platforms, of %d on %d",
 			checkpoint.Holders, checkpoint.Version, len(cells), len(platforms), ready.cellCount, ready.platformCount)

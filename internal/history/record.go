@@ -264,7 +264,7 @@ const (
 	CellReady       = "CELL_STATE_READY"
 	CellUnreachable = "CELL_STATE_UNREACHABLE"
 	CellLost        = "CELL_STATE_LOST"
-	CellQuarantined = "CELL_STATE_QUARANTINED"
+	CellCordoned    = "CELL_STATE_CORDONED"
 )
 
 // CellRecord is one committed version of a cell.

@@ -34,7 +34,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			return &ledgerpb.Result{Object: old}
 		}
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
-			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, "") == nil {
+			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, nil) == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		object.ExpiresAt = now + m.getObjectRetention()

@@ -35,7 +35,7 @@ func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerp
 	content := checkpoint.Content
 	if ledger.HasData(content) {
 		object := m.editObject(transaction.Time, old)
-		checkpoint.Holders = m.acknowledgeContent(object, content, receipts, old.Cell)
+		checkpoint.Holders = m.acknowledgeContent(object, content, receipts, old)
 		if checkpoint.Holders == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES,
 				"%d receipts do not amount to the required copies on healthy cells", len(receipts))
@@ -68,17 +68,17 @@ func (m *Manager) hasReceipt(replica *ledgerpb.Replica, receipts []*ledgerpb.Rec
 }
 
 // acknowledgeContent makes content the version of object, a mutable record. It
-// returns the cells that hold it, or nil if the receipts are insufficient.
-func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.Content, receipts []*ledgerpb.Receipt, source string) []string {
+// returns the cells that hold it, or nil if the receipts are insufficient. task is nil for an artifact.
+func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.Content, receipts []*ledgerpb.Receipt, task *ledgerpb.Task) []string {
 	var holders []string
 	for _, replica := range object.Replicas {
-		replica.Fetching = false
+		replica.Fetching, replica.HadCopy = false, false
 		replica.Verified = m.hasReceipt(replica, receipts)
 		if replica.Verified {
 			holders = append(holders, replica.Cell)
 		}
 	}
-	if !m.state.AreSufficientHolders(holders, source) {
+	if !m.areSufficientHolders(holders, task) {
 		m.repairs.schedule(object.Id, 0)
 		return nil
 	}

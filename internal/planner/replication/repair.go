@@ -185,10 +185,7 @@ func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
 // PlanReplicas updates the replicas of object, a mutable record, for task, which
 // may be nil. It reports whether a fetch waits for bandwidth.
 func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
-	ownCell := ""
-	if ledger.IsStarted(task) {
-		ownCell = task.Cell
-	}
+	ownCell := getOwnCell(task)
 	m.keepFormerHolders(now, object, task)
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
@@ -249,12 +246,10 @@ func (m *Manager) countReachableCopies(object *ledgerpb.Object) (copyCount int) 
 // addMissingReplicas designates cells until the active replicas would make a version durable.
 func (m *Manager) addMissingReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
 	holders := listActiveReplicas(object, ownCell)
-	for !m.state.AreSufficientHolders(holders, ownCell) {
-		cell := m.ChooseHolder(now, object, task, holders)
-		// Beyond the required number of copies, only another platform helps.
-		if cell == nil || len(holders) >= ledger.RequiredCopies && slices.ContainsFunc(holders, func(name string) bool {
-			return m.state.Cell(name).Record.Platform == cell.Record.Platform
-		}) {
+	for !m.areSufficientHolders(holders, task) {
+		counted := m.selectCountedHolders(holders, task)
+		cell := m.ChooseHolder(now, object, task, counted)
+		if cell == nil || !m.isUsefulPlatform(counted, m.FindPlatformOf(cell.Name)) {
 			return
 		}
 		m.DesignateReplica(object, cell.Record)
@@ -283,7 +278,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		others := slices.DeleteFunc(slices.Clone(object.Replicas), func(other *ledgerpb.Replica) bool {
 			return other == replica || other.Retiring
 		})
-		isSurplus := m.state.AreSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), ownCell) &&
+		isSurplus := m.areSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.state.HasRequiredCopies(others, "") && m.hasSpareCopy(object, replica))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
