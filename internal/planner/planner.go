@@ -253,7 +253,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_RetireCell:
 		return p.liveness.RetireCell(now, kind.RetireCell)
 	case *ledgerpb.Command_FinishRestore:
-		return p.replicas.FinishRestore(now, kind.FinishRestore)
+		return p.finishRestore(now, kind.FinishRestore)
 	case *ledgerpb.Command_Artifact:
 		return p.replicas.ChangeArtifact(now, kind.Artifact)
 	case *ledgerpb.Command_Refuse:

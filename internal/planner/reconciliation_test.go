@@ -324,3 +324,18 @@ func TestCellThatWasDegradedAfterTheBackupGetsNoWork(t *testing.T) {
 	s.submit("job", 100, minute, 10*hour, onCell(restoredCells[0]))
 	require.ExpectedFailure(t, "restore-forgets-degraded-cell", s.checkTaskIsNotStarted("job"))
 }
+
+func TestRestoredStageWithACheckpointDoesNotDependOnItsProducerAgain(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, asProgram, dependingOn())
+	consumer := s.submit("consumer", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	for _, cell := range restoredCells {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{newStoredResult(producer, 1, 1, 1, nil), newStoredCheckpoint(consumer, 1, 1, 0)}})
+	}
+
+	s.execute(newFinishCommand(false))
+	s.advance(10 * second)
+
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+}

@@ -26,6 +26,30 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
 
+// finishRestore also unblocks each task that has adopted a version. Its dependencies had succeeded, whatever the
+// restore has made of them. It stays blocked only for a producer that must run again to complete its outputs.
+func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
+	wasReconciling := p.state.IsReconciling()
+	result := p.replicas.FinishRestore(now, command)
+	if !wasReconciling || p.state.IsReconciling() {
+		return result
+	}
+	lacksOutputs := func(id uint64) bool {
+		producer := p.state.Task(id)
+		return producer != nil && ledger.NeedsObject(producer.Spec)
+	}
+	for _, object := range p.state.Objects() {
+		old := p.state.Task(object.Id)
+		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
+			task := lifecycle.CopyTask(old)
+			p.replaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+			lifecycle.DecideTask(now, task, replication.RestoredCause)
+			_ = p.committer.CommitTasks(now, task)
+		}
+	}
+	return result
+}
+
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
 // of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
 func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion) {
