@@ -27,7 +27,7 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 		return nil
 	}
 	for failureCount := 0; ; failureCount++ {
-		w.job.Image, err = w.staging.Stage(ctx, task)
+		err = w.staging.Stage(ctx, task, &w.job)
 		switch code := status.Code(err); {
 		case errors.Is(err, inputs.ErrUnusable), code == codes.NotFound, code == codes.DataLoss:
 			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)

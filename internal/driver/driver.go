@@ -78,8 +78,11 @@ type Job struct {
 	// ResultDirectory holds the committed and staged outputs, and the logs.
 	// Checkpoints contain it. Only the driver writes to it.
 	ResultDirectory string
-	// InputDirectory holds the staged inputs. Checkpoints omit it.
+	// InputDirectory holds a mount point for each input. Checkpoints omit it.
 	InputDirectory string
+	// InputSources maps the path of each mount point to its content in InputCacheDirectory, which other jobs share.
+	InputSources        map[string]string
+	InputCacheDirectory string
 	// Image is nil for a job that uses the cell's system directories.
 	Image *Image
 	// ScratchDirectory is for the driver's own files. Checkpoints omit it.

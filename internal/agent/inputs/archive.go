@@ -83,7 +83,7 @@ func extractTar(ctx context.Context, stream io.Reader, directory string, limit u
 		return err
 	}
 	defer root.Close()
-	x := &extractor{root: root, limit: limit}
+	x := &extractor{root: root, limit: limit, requiresEndMarker: true}
 	return x.readEntries(ctx, stream, x.extractEntry)
 }
 
@@ -92,6 +92,8 @@ func extractTar(ctx context.Context, stream io.Reader, directory string, limit u
 type extractor struct {
 	root  *os.Root
 	limit unpackLimit
+	// requiresEndMarker is false for layers, which have a digest, and which some builders end without one.
+	requiresEndMarker bool
 	// usedBytes, readBytes and entryCount are the totals of all streams.
 	usedBytes  int64
 	readBytes  int64
@@ -100,12 +102,16 @@ type extractor struct {
 
 // readEntries passes each entry of a tar stream to apply, in order and with a clean name.
 func (x *extractor) readEntries(ctx context.Context, stream io.Reader, apply func(header *tar.Header, content io.Reader) error) error {
-	stream = bufio.NewReaderSize(limitedStream{ctx, x, stream}, 1<<16)
-	archive := tar.NewReader(stream)
+	limited := &limitedStream{ctx: ctx, extractor: x, source: bufio.NewReaderSize(stream, 1<<16)}
+	archive := tar.NewReader(limited)
 	for entryNumber := 1; ctx.Err() == nil; entryNumber++ {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return verifyRemainder(stream)
+			// Next also returns io.EOF if the stream ends before a header, or within padding.
+			if x.requiresEndMarker && limited.isExhausted {
+				return fmt.Errorf("the tar archive is truncated after %d entries", entryNumber-1)
+			}
+			return verifyRemainder(limited)
 		} else if err != nil {
 			return fmt.Errorf("read entry %d of the tar archive: %w", entryNumber, err)
 		}
@@ -139,15 +145,18 @@ type limitedStream struct {
 	ctx context.Context
 	*extractor
 	source io.Reader
+	// isExhausted is set once a read has found no more bytes.
+	isExhausted bool
 }
 
-func (s limitedStream) Read(data []byte) (int, error) {
+func (s *limitedStream) Read(data []byte) (int, error) {
 	// A plain header and its padding are smaller than the least charge for an entry.
 	if s.readBytes > 2*s.limit.maxBytes {
 		return 0, fmt.Errorf("it unpacks to more than %d bytes", s.limit.maxBytes)
 	}
 	byteCount, err := s.source.Read(data)
 	s.readBytes += int64(byteCount)
+	s.isExhausted = s.isExhausted || byteCount < len(data) && errors.Is(err, io.EOF)
 	return byteCount, cmp.Or(err, context.Cause(s.ctx))
 }
 

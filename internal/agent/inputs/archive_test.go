@@ -104,3 +104,15 @@ func TestArchiveBeyondALimitIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedArchiveIsRefused(t *testing.T) {
+	const markerBytes = 1024
+	archive := parseEntries("a:1 " + strings.Repeat("b", 200) + ":512 c/ d")
+	for byteCount := range len(archive) - markerBytes + 1 {
+		if byteCount%512 < 3 && extractTar(t.Context(), bytes.NewReader(archive[:byteCount]), t.TempDir(), testLimit) == nil {
+			t.Errorf("the first %d of %d bytes were extracted, expected an error", byteCount, len(archive))
+		}
+	}
+	require.NoError(t, extractTar(t.Context(), bytes.NewReader(archive), t.TempDir(), testLimit))
+	require.NoError(t, extractTar(t.Context(), bytes.NewReader(buildTar()), t.TempDir(), testLimit))
+}

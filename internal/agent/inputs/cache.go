@@ -4,6 +4,7 @@ package inputs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
@@ -38,6 +42,7 @@ type Budget interface {
 type Cache struct {
 	directory       string
 	budget          Budget
+	verifications   singleflight.Group
 	mutex           sync.Mutex
 	entries         map[string]*entry
 	createdCount    int
@@ -51,6 +56,8 @@ type Cache struct {
 type entry struct {
 	cache     *Cache
 	directory string
+	// checksum is that of the content, from before isComplete is set.
+	checksum xxh3.Uint128
 
 	// Guarded by the cache's mutex.
 	userCount  int
@@ -69,7 +76,7 @@ func NewCache(directory string, budget Budget) *Cache {
 	return &Cache{directory: directory, budget: budget, entries: map[string]*entry{}}
 }
 
-// acquire returns the complete entry of key, which the caller must release. One caller at
+// acquire returns the complete and intact entry of key, which the caller must release. One caller at
 // a time runs fill, which finds what the failed attempts have left in the entry's directory.
 func (c *Cache) acquire(ctx context.Context, key string, fill func(*entry) error) (*entry, error) {
 	c.mutex.Lock()
@@ -82,23 +89,30 @@ func (c *Cache) acquire(ctx context.Context, key string, fill func(*entry) error
 	}
 	e.updateUse(e.userCount+1, e.byteCount)
 	var err error
+	wasComplete := e.isComplete
 	for err == nil && !e.isComplete {
 		if e.filled == nil {
-			err = e.runFill(fill)
+			err = e.runFill(ctx, fill)
 		} else {
 			err = e.awaitFill(ctx)
 		}
 	}
 	c.mutex.Unlock()
-	if err != nil {
-		e.release()
-		return nil, err
+	if wasComplete {
+		err = e.verifyContent(ctx, key)
 	}
-	return e, nil
+	if err == nil {
+		return e, nil
+	}
+	e.release()
+	if errors.Is(err, errDamagedEntry) {
+		return c.acquire(ctx, key, fill)
+	}
+	return nil, err
 }
 
 // runFill requires the cache's mutex, which it releases meanwhile.
-func (e *entry) runFill(fill func(*entry) error) error {
+func (e *entry) runFill(ctx context.Context, fill func(*entry) error) error {
 	e.filled = make(chan struct{})
 	e.cache.mutex.Unlock()
 	err := os.MkdirAll(e.directory, 0o700)
@@ -107,6 +121,9 @@ func (e *entry) runFill(fill func(*entry) error) error {
 	}
 	if err == nil {
 		err = setFixedTimes(e.directory)
+	}
+	if err == nil {
+		e.checksum, err = computeTreeChecksum(ctx, e.directory)
 	}
 	byteCount := measureTree(e.directory)
 	e.cache.mutex.Lock()
@@ -185,7 +202,7 @@ func (c *Cache) acquireForPeer(ctx context.Context, key string) (e *entry, isKno
 	}
 	isComplete := e.isComplete
 	c.mutex.Unlock()
-	if !isComplete {
+	if !isComplete || e.verifyContent(ctx, key) != nil {
 		e.release()
 		return nil, true
 	}

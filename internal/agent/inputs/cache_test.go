@@ -105,3 +105,22 @@ func TestPeerDoesNotWaitForAFillThatWaitsForAPeer(t *testing.T) {
 	_, _, err := cache.OpenForPeer(t.Context(), "key")
 	require.NoError(t, err)
 }
+
+func TestDamagedEntryReachesNeitherALaterJobNorAPeer(t *testing.T) {
+	cache := NewCache(t.TempDir(), &testBudget{})
+	acquireFile := func() string {
+		return filepath.Join(require.Value(cache.acquire(t.Context(), "key", func(e *entry) error {
+			return os.WriteFile(filepath.Join(e.directory, "file"), []byte("intact"), 0o600)
+		})).directory, "file")
+	}
+	require.NoError(t, os.WriteFile(acquireFile(), []byte("broken"), 0o600))
+
+	path := acquireFile()
+	if content := string(require.Value(os.ReadFile(path))); content != "intact" || acquireFile() != path {
+		t.Errorf("a later job reads %q, expected one new and intact entry", content)
+	}
+	require.NoError(t, os.WriteFile(path, []byte("broken"), 0o600))
+	if _, _, err := cache.OpenForPeer(t.Context(), "key"); err == nil {
+		t.Error("a damaged entry was served to a peer")
+	}
+}

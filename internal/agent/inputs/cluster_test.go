@@ -77,9 +77,12 @@ func TestInputsOnARunningCluster(t *testing.T) {
 	if reason := require.Value(c.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p0-c0"})).Cell.ExecUnavailable; reason != "" {
 		sandboxtest.SkipIfUnavailable(t, errors.New(reason))
 	}
+	// It runs first, because it measures a cell's reserved storage, which falls for a while after each of the others.
+	t.Run("unpacked storage", c.testUnpackedStorage)
 	for name, test := range map[string]func(*testing.T){
-		"shared input": c.testSharedInput, "directory": c.testDirectory, "image": c.testImage, "unpacked storage": c.testUnpackedStorage,
+		"shared input": c.testSharedInput, "directory": c.testDirectory, "image": c.testImage,
 		"secret": c.testSecret, "downloads and usage": c.testDownloadsAndUsage,
+		"times": c.testInputTimes, "long path": c.testLongPath, "locks and change times": c.testJobsShareNoLockOrChangeTime,
 	} {
 		t.Run(name, test)
 	}

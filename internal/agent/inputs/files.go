@@ -1,11 +1,10 @@
 package inputs
 
 import (
+	"cmp"
 	"errors"
-	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"sort"
 	"strings"
 	"time"
@@ -95,23 +94,14 @@ func setFixedTimes(directory string) error {
 	})
 }
 
-// linkTree makes name in root a copy of source, a file or a tree, whose files are hard links. It continues an earlier call.
-func linkTree(source string, root *os.Root, name string) error {
-	if err := createDirectories(root, path.Dir(name)); err != nil {
+// createMountPoint creates name in root, as an empty file or directory like source.
+func createMountPoint(source string, root *os.Root, name string) error {
+	info, err := os.Stat(source)
+	if err != nil {
 		return err
 	}
-	return filepath.WalkDir(source, func(sourcePath string, file fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		target := name + sourcePath[len(source):]
-		if file.IsDir() {
-			return createDirectories(root, target)
-		}
-		// link(2) does not follow a symlink.
-		if err := os.Link(sourcePath, filepath.Join(root.Name(), target)); !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		return nil
-	})
+	if info.IsDir() {
+		return createDirectories(root, name)
+	}
+	return cmp.Or(createDirectories(root, path.Dir(name)), root.WriteFile(name, nil, 0o644))
 }

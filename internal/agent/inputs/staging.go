@@ -28,11 +28,13 @@ type Staging struct {
 	network   Network
 	directory string
 	// entries has an element for each of the spec's inputs, which is nil until that is staged.
-	entries       []*entry
+	entries []*entry
+	// sources has the path in the cache of each staged input.
+	sources       []string
 	receivedBytes atomic.Int64
 }
 
-// NewStaging returns a Staging that fills directory from cache. Both must be on one file system.
+// NewStaging returns a Staging that creates a mount point in directory for each input in cache.
 func NewStaging(cache *Cache, network Network, directory string) *Staging {
 	return &Staging{cache: cache, network: network, directory: directory}
 }
@@ -40,24 +42,24 @@ func NewStaging(cache *Cache, network Network, directory string) *Staging {
 // GetReceivedBytes returns the bytes that the cell has fetched for this task.
 func (s *Staging) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
 
-// Stage completes the input directory, and returns the task's image, or nil. It
+// Stage completes the input directory, and sets the fields of job that locate its inputs and its image. It
 // continues an earlier call, so it is cheap once that has succeeded.
-func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task) (*driver.Image, error) {
+func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Job) error {
 	root, err := createRoot(s.directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer root.Close()
 	inputs := task.Spec.Inputs
 	if s.entries == nil {
-		s.entries = make([]*entry, len(inputs))
+		s.entries, s.sources = make([]*entry, len(inputs)), make([]string, len(inputs))
 	}
 	for first := slices.Index(s.entries, nil); first >= 0; first = slices.Index(s.entries, nil) {
 		sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
 			Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		var fetches errgroup.Group
 		fetches.SetLimit(maxConcurrentFetches)
@@ -67,13 +69,19 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task) (*driver.Image
 			}
 		}
 		if err := fetches.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if index := slices.IndexFunc(inputs, isImage); index >= 0 {
-		return readImage(s.entries[index].directory)
+	job.InputSources = map[string]string{}
+	for index, input := range inputs {
+		job.InputCacheDirectory = s.cache.directory
+		if !isImage(input) {
+			job.InputSources[input.Path] = s.sources[index]
+		} else if job.Image, err = readImage(s.entries[index].directory); err != nil {
+			return err
+		}
 	}
-	return nil, nil
+	return setFixedTimes(s.directory)
 }
 
 func isImage(input *ledgerpb.Input) bool { return input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE }
@@ -82,7 +90,8 @@ func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int
 	input := task.Spec.Inputs[index]
 	e, contentPath, err := s.acquireInput(ctx, task.Tenant, input, source)
 	if err == nil && !isImage(input) {
-		if err = linkTree(filepath.Join(e.directory, contentPath), root, input.Path); err != nil {
+		s.sources[index] = filepath.Join(e.directory, contentPath)
+		if err = createMountPoint(s.sources[index], root, input.Path); err != nil {
 			e.release()
 		}
 	}

@@ -114,9 +114,13 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		environment = append(environment, name+"="+variables[name])
 	}
+	mounts := map[string]string{sandboxInputDirectory: job.InputDirectory}
+	for inputPath, source := range job.InputSources {
+		mounts[path.Join(sandboxInputDirectory, inputPath)] = source
+	}
 	return sandbox.Spec{
 		Command: spec.Exec.Command, Environment: environment, StateDirectory: job.StateDirectory, RootDirectory: rootDirectory,
-		ReadOnlyMounts: map[string]string{sandboxInputDirectory: job.InputDirectory},
+		ReadOnlyMounts: mounts, SharedDirectory: job.InputCacheDirectory,
 		StorageBytes:   spec.StateBytes,
 		MemoryBytes:    spec.MemoryBytes,
 		AllowNetwork:   d.config.AllowNetwork,

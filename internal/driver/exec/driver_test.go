@@ -38,7 +38,8 @@ func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 	} {
 		spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", test.command}}, Inputs: []*ledgerpb.Input{{Path: "program"}}}
 		job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
-		require.NoError(t, os.WriteFile(filepath.Join(job.InputDirectory, "program"), []byte(test.program), 0o644))
+		job.InputSources = map[string]string{"program": filepath.Join(t.TempDir(), "program")}
+		require.NoError(t, os.WriteFile(job.InputSources["program"], []byte(test.program), 0o644))
 		require.NoError(t, os.WriteFile(filepath.Join(job.StateDirectory, "step"), nil, 0o644))
 
 		points, err := loadConsistentPoints(job)

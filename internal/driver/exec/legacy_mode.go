@@ -65,7 +65,7 @@ func namesJobSocket(job driver.Job) bool {
 	spec := job.Task.Spec
 	text := strings.Join(slices.Concat(spec.Exec.Command, slices.Sorted(maps.Values(spec.Exec.Env))), " ")
 	for _, input := range spec.Inputs {
-		if strings.Contains(text, path.Base(input.Path)) && hasSocketReference(readProgram(filepath.Join(job.InputDirectory, input.Path))) {
+		if strings.Contains(text, path.Base(input.Path)) && hasSocketReference(readProgram(job.InputSources[input.Path])) {
 			return true
 		}
 	}

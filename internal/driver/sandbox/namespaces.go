@@ -3,9 +3,11 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -90,6 +92,9 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
+	if err := coverSharedDirectories(spec); err != nil {
+		return err
+	}
 	mounts := map[string]*os.File{}
 	for target, entry := range entries {
 		if entry.isSymlink {
@@ -111,9 +116,10 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := populateRoot(spec); err != nil {
 		return err
 	}
-	for target, entry := range entries {
+	// A mount precedes those inside it.
+	for _, target := range slices.Sorted(maps.Keys(entries)) {
 		var err error
-		if entry.isSymlink {
+		if entry := entries[target]; entry.isSymlink {
 			err = os.Symlink(entry.source, "."+target)
 		} else {
 			err = attachMount(mounts[target], "."+target)
@@ -153,7 +159,7 @@ func attachMount(mount *os.File, target string) error {
 	}
 	if info.IsDir() {
 		err = os.MkdirAll(target, 0o755)
-	} else {
+	} else if _, statErr := os.Lstat(target); statErr != nil {
 		err = errors.Join(os.MkdirAll(filepath.Dir(target), 0o755), os.WriteFile(target, nil, 0o644))
 	}
 	if err != nil {

@@ -60,6 +60,8 @@ type Spec struct {
 	RootDirectory string
 	// ReadOnlyMounts maps paths in the sandbox to files or directories of the host.
 	ReadOnlyMounts map[string]string
+	// SharedDirectory, if set, contains those of RootDirectory and ReadOnlyMounts that other sandboxes mount too.
+	SharedDirectory string
 	// StorageBytes bounds the data in StateDirectory.
 	StorageBytes int64
 	// MemoryBytes bounds anonymous and shared memory, /tmp, page tables, and the buffers of pipes and sockets.
