@@ -48,7 +48,7 @@ def replace_servers(injector: Injector, backup_path: str) -> None:
 
 
 def play_restore(injector: Injector) -> None:
-    """Some jobs finish before the backup. The others commit outputs or succeed after it, which the restore must keep."""
+    """Some jobs finish before the backup. The restore must keep the later outputs and successes of the others."""
     workload, client, backup_path = injector.workload, injector.client, str(injector.cluster.directory / "backup")
 
     def submit_jobs(jobs: list[str]) -> list[Json]:
