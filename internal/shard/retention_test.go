@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -25,4 +27,25 @@ func TestTaskThatExpiredUnderAnEarlierPolicyIsNotRequeued(t *testing.T) {
 	if f.settle(); requeue.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NOT_FOUND {
 		t.Errorf("result = %v, expected REFUSAL_NOT_FOUND", requeue.results[0])
 	}
+}
+
+func TestClockErrorRejectsNoWaitingTask(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	submit := makeSubmit("a", "task")
+	submit.GetSubmit().Spec.EarliestStart = startTime + 1e6
+	f.submit(submit)
+	f.settle()
+	if f.state.FindTask("a", "task") == nil {
+		t.Fatal("the task does not wait")
+	}
+	for _, now := range []int64{startTime + 2e7, startTime + 1000} {
+		f.log.now = now
+		f.settle()
+	}
+
+	var err error
+	if f.state.FindTask("a", "task") == nil {
+		err = errors.New("the task has ended for a deadline that has not passed")
+	}
+	require.ExpectedFailure(t, "majority-clock-error", err)
 }

@@ -1,0 +1,13 @@
+# A server exited on a full disk
+
+**Found by** a fault run, and reproduced by an independent test.
+
+**Symptom.** Servers that restarted on full disks panicked, and stayed down once there was space.
+
+**Cause.** Pebble treats a failed write of its MANIFEST as fatal.
+
+**Fix.** The store's file system repeats the creations and writes of Pebble's metadata until there is space.
+
+**Cost.** A server that starts on a full disk serves nothing meanwhile. A failed sync cannot be repeated, so a file system that reports the lack of space only then still ends the process.
+
+**Tests.** `store.TestOpenWaitsForDiskSpace`.
