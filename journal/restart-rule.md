@@ -52,6 +52,7 @@ The extended quorum tolerates one rollback, but an ordinary minority of five is 
 a replica waits for all peers (or 2 s) before using it to end its probing, a candidate yields to any
 reachable voter with a better log, and replicas that know they lost their log do not count toward the
 intersection. Two empty disks of three therefore stop the shard until an operator forces recovery.
+(That was not enough: see [bug-two-rollbacks-lose-decision.md](bug-two-rollbacks-lose-decision.md).)
 
 ## Forced recovery
 
