@@ -31,6 +31,9 @@ type cpuMeter struct {
 	previous map[processKey]processTimes
 	// unreaped is the counted time of exited processes that no other's times include yet.
 	unreaped time.Duration
+	// clock is a lower bound of total once a process has been seen to ignore its children.
+	clock              taskClock
+	hasIgnoredChildren bool
 }
 
 func (m *cpuMeter) addSample(sample map[processKey]processTimes) {
@@ -59,9 +62,13 @@ func (m *cpuMeter) measure() (threadCount int) {
 		if own, err := readProcessClock(p.id); err == nil {
 			sample[processKey{p.id, p.startTime}] = processTimes{own, p.childTime}
 			threadCount += p.threadCount
+			m.hasIgnoredChildren = m.hasIgnoredChildren || p.ignoresChildren
 		}
 	}
 	m.addSample(sample)
+	if m.hasIgnoredChildren {
+		m.total = max(m.total, m.clock.readTime())
+	}
 	return threadCount
 }
 

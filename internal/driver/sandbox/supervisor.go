@@ -287,6 +287,9 @@ func (s *supervisor) startCommand() error {
 }
 
 func (s *supervisor) forkCommand() (err error) {
+	if s.engine == nil {
+		s.cpu.clock, _ = openTaskClock() // On a host that forbids it, the samples alone count.
+	}
 	if err := installFilter(s.setup); err != nil {
 		return err
 	}
