@@ -143,7 +143,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	if task.Spec.Exec != nil {
 		jobDriver = c.agent.ExecDriver
 		if jobDriver == nil {
-			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrJobFailed, c.name, c.agent.ExecUnavailable)
+			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrHostFault, c.name, c.agent.ExecUnavailable)
 		}
 	}
 	c.applyInput(func(int64) { w.epoch = task.Epoch })

@@ -55,27 +55,35 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if previous != nil && previous.BootId != record.Agent.GetBootId() {
 		m.recordReplacement(record, previous)
-		transaction.Tasks = m.restartLostInstances(now, cell, registration.Retained)
+		transaction.Tasks = m.restartLostInstances(now, cell, registration)
 	}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks
-// that are not in retained. Each keeps its reservation, under a new epoch.
-func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, retained []*ledgerpb.Instance) []*ledgerpb.Task {
+// that its new agent has not retained. Each keeps its reservation, under a new epoch, if that agent can run it.
+func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registration *ledgerpb.Registration) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for old := range cell.StartedTasks {
-		isRetained := slices.ContainsFunc(retained, func(instance *ledgerpb.Instance) bool {
+		isRetained := slices.ContainsFunc(registration.Retained, func(instance *ledgerpb.Instance) bool {
 			return instance.TaskId == old.Id && instance.Epoch == old.Epoch
 		})
 		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
-			lifecycle.FenceInstance(now, task)
+			if canRunJob(registration.Agent, task.Spec) {
+				lifecycle.FenceInstance(now, task)
+			} else {
+				lifecycle.ReleaseCell(now, task)
+			}
 			m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 			tasks = append(tasks, task)
 		}
 	}
 	return tasks
+}
+
+func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec) bool {
+	return spec.Exec == nil || agent.GetExecUnavailable() == "" && (agent.GetEngine() != nil || !ledger.HasProcessLayout(spec))
 }
 
 // RecordSensorLoss commits whether the cell's agent lacks its sensor.
