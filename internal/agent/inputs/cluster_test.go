@@ -158,8 +158,9 @@ func (c testCluster) testUnpackedStorage(t *testing.T) {
 	const unpackedBytes, cellName = 32 << 20, "p3-c2"
 	var archive bytes.Buffer
 	compressor := gzip.NewWriter(&archive)
-	require.NoError(t, tar.NewWriter(compressor).AddFS(fstest.MapFS{"zeros": {Data: make([]byte, unpackedBytes)}}))
-	require.NoError(t, compressor.Close())
+	writer := tar.NewWriter(compressor)
+	require.NoError(t, writer.AddFS(fstest.MapFS{"zeros": {Data: make([]byte, unpackedBytes)}}))
+	require.NoError(t, errors.Join(writer.Close(), compressor.Close()))
 	require.Value(c.Tenant.UploadArchive(t.Context(), "", "zeros", bytes.NewReader(archive.Bytes()), int64(archive.Len()), nil))
 	getCell := func() *umbrav1.Cell {
 		return require.Value(c.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: cellName})).Cell
