@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -28,7 +29,11 @@ import (
 	"github.com/kobalt-orbital/umbra/hardware"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	// parseTimeout lets a writer finish a file that it does not replace atomically.
+	parseTimeout = time.Second
+)
 
 type options struct {
 	credentialsDirectory, listenAddress, path string
@@ -77,21 +82,31 @@ func runAdapter(ctx context.Context, o options) error {
 func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 	incarnation, sequence := uint64(time.Now().UnixMicro()), uint64(0)
 	var previous os.FileInfo
+	var unreadableTime time.Duration
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		info, err := os.Stat(o.path)
 		if err != nil || os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size() {
 			continue
 		}
-		previous = info
 		request := &umbrav1.PublishTelemetryRequest{}
 		content, err := os.ReadFile(o.path)
 		if err == nil {
 			err = protojson.Unmarshal(content, request)
 		}
 		if err != nil {
-			slog.Error("keeping the previous telemetry", "path", o.path, "error", err)
-			continue
+			if unreadableTime += pollInterval; unreadableTime < parseTimeout {
+				continue
+			}
+			// The file may hide a cut of any cell.
+			slog.Error("stopping every cell, since the telemetry is unreadable", "path", o.path, "error", err)
+			superseded, _ := latest.load()
+			request.Cells = nil
+			for _, cell := range superseded.GetCells() {
+				request.Cells = append(request.Cells, newStoppedCell(cell))
+			}
 		}
+		stopInvalidCells(request.Cells)
+		previous, unreadableTime = info, 0
 		sequence++
 		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))
 		latest.store(request)
@@ -104,12 +119,12 @@ func publishVersions(ctx context.Context, telemetry umbrav1.TelemetryServiceClie
 		request, replaced := latest.load()
 		if request != nil {
 			attemptCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
-			_, err := telemetry.PublishTelemetry(attemptCtx, request)
+			err := publishValidCells(attemptCtx, telemetry, request, request.Cells)
 			cancel()
 			if err != nil && ctx.Err() == nil {
 				slog.Error("publication failed", "sequence", request.Sequence, "error", err)
 			}
-			if client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded {
+			if needsRetry(err) {
 				continue
 			}
 		}
@@ -118,4 +133,24 @@ func publishVersions(ctx context.Context, telemetry umbrav1.TelemetryServiceClie
 		case <-ctx.Done():
 		}
 	}
+}
+
+func needsRetry(err error) bool {
+	return client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded
+}
+
+// publishValidCells publishes cells as part of version. One invalid entry refuses a whole request, so it then tries each half.
+func publishValidCells(ctx context.Context, telemetry umbrav1.TelemetryServiceClient, version *umbrav1.PublishTelemetryRequest, cells []*umbrav1.CellTelemetry) error {
+	_, err := telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{
+		Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: cells,
+	})
+	if status.Code(err) != codes.InvalidArgument || len(cells) <= 1 {
+		return err
+	}
+	firstErr := publishValidCells(ctx, telemetry, version, cells[:len(cells)/2])
+	secondErr := publishValidCells(ctx, telemetry, version, cells[len(cells)/2:])
+	if needsRetry(secondErr) {
+		return secondErr
+	}
+	return cmp.Or(firstErr, secondErr)
 }

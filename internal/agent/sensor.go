@@ -205,11 +205,19 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
 		c.corePower.Store(max(0, sensed.CorePowerMilliwatts))
 		c.setReading(core.Reading{
-			Power:    max(0, sensed.PowerLimitMilliwatts-sensed.SafetyPowerMilliwatts),
-			Heat:     max(0, sensed.HeatLimitMilliwatts-sensed.SafetyHeatMilliwatts),
+			Power:    subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts),
+			Heat:     subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts),
 			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts,
 		})
 	}
+}
+
+// subtractSafetyShare returns what limit leaves to jobs. A negative value, such as a converted NaN, leaves nothing.
+func subtractSafetyShare(limit, safetyShare int64) int64 {
+	if safetyShare < 0 || limit < safetyShare {
+		return 0
+	}
+	return limit - safetyShare
 }
 
 // sendRequests runs until the stream fails, which its receiver also observes. One

@@ -64,6 +64,9 @@ func (p *Planner) resolveDependencies(now int64, task *ledgerpb.Task) *ledgerpb.
 			if len(producer.Checkpoint.GetContent().GetResultTree()) > 0 && p.state.Object(producer.Id) == nil {
 				return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "spec.inputs names the task %q, whose outputs have expired", input.Task)
 			}
+			if task.Epoch > 0 && input.TaskId != producer.Id {
+				return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "spec.inputs names the task %q, which has expired and been submitted again since this one ran", input.Task)
+			}
 			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producer.Id, Path: input.Path}
 		}
 	}

@@ -24,9 +24,10 @@ func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledger
 	// A server names no publisher until it knows that the cluster is upgraded.
 	publisher, handoverCount := cmp.Or(next.Publisher, holder), current.GetHandoverCount()
 	isOther := holder != "" && holder != publisher
+	isOlder := cmp.Or(cmp.Compare(next.PublisherIncarnation, current.GetPublisherIncarnation()), cmp.Compare(next.Sequence, current.GetSequence())) <= 0
 	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && next.ValidUntil > now
 	switch {
-	case mayTakeOver && (isOther || next.PublisherIncarnation < current.PublisherIncarnation):
+	case mayTakeOver && (isOther || isOlder):
 		handoverCount++
 	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
 		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",

@@ -24,6 +24,7 @@ func TestCellIsBoundToItsPublisherUntilItsTelemetryExpires(t *testing.T) {
 		"overruled by an operator":     {now: 0, holder: OperatorPublisher, publisher: "a", incarnation: 4, expected: "dropped"},
 		"handover":                     {now: abandonedAt, holder: "b", publisher: "a", incarnation: 4, expected: "applied"},
 		"after a wrong incarnation":    {now: abandonedAt, holder: "a", publisher: "a", incarnation: 4, expected: "applied"},
+		"restarted sequence":           {now: abandonedAt, holder: "a", publisher: "a", incarnation: 5, expected: "applied"},
 		"delayed and expired":          {now: abandonedAt, holder: "a", publisher: "a", incarnation: 4, isExpired: true, expected: "dropped"},
 		"before the cluster's upgrade": {now: abandonedAt, incarnation: 4, expected: "dropped"},
 	} {

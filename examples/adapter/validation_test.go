@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestBadValueHidesNoCut(t *testing.T) {
+	path, latest := filepath.Join(t.TempDir(), "telemetry.json"), newLatestTelemetry()
+	go pollFile(t.Context(), options{path: path, validity: time.Hour}, latest)
+	for _, test := range []struct {
+		first, second string
+		expected      [2]float64
+	}{
+		{"2000", "2000", [2]float64{2000, 2000}}, {"600", "-0.5", [2]float64{600, 0}}, {`"NaN"`, "700", [2]float64{0, 700}}, {"600", "NaN", [2]float64{0, 0}},
+	} {
+		content := fmt.Appendf(nil, `{"cells": [{"cell": "a", "powerLimitWatts": %s}, {"cell": "b", "powerLimitWatts": %s}]}`, test.first, test.second)
+		require.NoError(t, os.WriteFile(path+".new", content, 0o600))
+		require.NoError(t, os.Rename(path+".new", path))
+		require.WaitUntil(t, fmt.Sprint("the limits are ", test.expected), func() bool {
+			request, _ := latest.load()
+			return request != nil && [2]float64{request.Cells[0].PowerLimitWatts, request.Cells[1].PowerLimitWatts} == test.expected
+		})
+	}
+}
+
+// strictServer refuses a whole request if one of its cells has no name.
+type strictServer struct{ publishedCells []string }
+
+func (s *strictServer) PublishTelemetry(_ context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
+	if slices.ContainsFunc(request.Cells, func(cell *umbrav1.CellTelemetry) bool { return cell.Cell == "" }) {
+		return nil, status.Error(codes.InvalidArgument, "cell is empty")
+	}
+	for _, cell := range request.Cells {
+		s.publishedCells = append(s.publishedCells, cell.Cell)
+	}
+	return &umbrav1.PublishTelemetryResponse{}, nil
+}
+
+func TestRefusedEntryDoesNotWithholdTheOthers(t *testing.T) {
+	var server strictServer
+
+	err := publishValidCells(t.Context(), &server, &umbrav1.PublishTelemetryRequest{}, []*umbrav1.CellTelemetry{{Cell: "a"}, {}, {Cell: "b"}})
+
+	if status.Code(err) != codes.InvalidArgument || !slices.Equal(server.publishedCells, []string{"a", "b"}) {
+		t.Errorf("error = %v, published cells = %v, expected the refusal, a and b", err, server.publishedCells)
+	}
+}

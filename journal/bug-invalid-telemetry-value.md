@@ -1,0 +1,13 @@
+# One bad sensor value hid the cuts of all cells
+
+**Found by** an independent test of the connectors. In the example adapter, a limit of -0.5 W or a NaN for one cell left 1,200 W reserved on another that was cut to 600 W.
+
+| Cause | Fix |
+| --- | --- |
+| The adapter dropped a whole request after `invalid_argument`. | It gives a cell with an impossible value limits of zero, and bisects a request that is still refused. |
+| It kept confirming the previous version while the file was unreadable. | After 1 s it publishes and senses limits of zero for every cell. |
+| The agent subtracted the safety share from a converted NaN, which wrapped to no limit. | A negative limit or share leaves jobs nothing. |
+
+The same test found that a publisher which restarted its sequence within one incarnation could not take over its own expired cell. `bindPublication` now hands over whenever the publication would be dropped.
+
+**Tests.** `TestBadValueHidesNoCut` and `TestRefusedEntryDoesNotWithholdTheOthers` in `examples/adapter`, `TestInvalidReadingLeavesJobsNothing` in `agent`, and the case `restarted sequence` of `TestCellIsBoundToItsPublisherUntilItsTelemetryExpires` in `planner`.
