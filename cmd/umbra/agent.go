@@ -117,7 +117,7 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	} else if execDriver, err := exec.New(options.execConfig); err != nil {
 		config.ExecUnavailable = err.Error()
 	} else {
-		config.ExecDriver = execDriver
+		config.ExecDriver, config.AwaitEngine = execDriver, execDriver.AwaitEngine
 		config.Engine, config.EngineUnavailable = execDriver.DescribeEngine()
 		if err := sandbox.CheckCgroups(); err != nil {
 			config.Logger.Info("memory limits are only polled", "reason", err)

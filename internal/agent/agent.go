@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,8 @@ type Config struct {
 	// Engine runs jobs in process mode. If it is nil although ExecDriver is not, EngineUnavailable says why.
 	Engine            *ledgerpb.Engine
 	EngineUnavailable string
+	// AwaitEngine, if set, returns an engine that has become available since, or nil.
+	AwaitEngine func(context.Context) *ledgerpb.Engine
 	// CellsPerSession, if positive, bounds the cells of one connection, which only costs more. It is
 	// for loading the servers as one agent process a cell or a platform would; see journal/agent-connections.md.
 	CellsPerSession int
@@ -82,6 +85,8 @@ type agent struct {
 	ctx       context.Context
 	startedAt time.Time
 	record    *ledgerpb.Agent
+	// registeredRecord is record with the present engine. A session that finds it replaced registers its cells again.
+	registeredRecord atomic.Pointer[ledgerpb.Agent]
 	// cells is in order of name. It and cellsByName never change.
 	cells          []*cell
 	cellsByName    map[string]*cell
@@ -115,6 +120,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.exits, err = openExitLog(config.DataDirectory, config.Disk); err != nil {
 		return err
 	}
+	a.registeredRecord.Store(a.record)
 	a.sensor = newSensor(a)
 	a.timers.changed = wait.NewSignal()
 	a.writeBacklog.sampledAt = a.startedAt
@@ -132,6 +138,9 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Go(a.lease.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
+	if a.AwaitEngine != nil {
+		a.goroutines.Go(a.registerLateEngine)
+	}
 	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Dial) })
 	a.goroutines.Go(func() { a.exits.run(ctx, a.Logger) })
 	<-ctx.Done()
@@ -159,6 +168,14 @@ func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 		record.MemoryBytes = memoryBytes
 	}
 	return record, err
+}
+
+func (a *agent) registerLateEngine() {
+	if engine := a.AwaitEngine(a.ctx); engine != nil {
+		record := ledger.CopyMessage(a.record)
+		record.Engine, record.EngineUnavailable = engine, ""
+		a.registeredRecord.Store(record)
+	}
 }
 
 func (a *agent) createCells(names []string) error {

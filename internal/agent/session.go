@@ -169,7 +169,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.mutex.Lock()
 	s.reports, s.unregistered = nil, slices.Clone(s.cells)
 	s.mutex.Unlock()
-	openedAt := s.agent.getTime()
+	openedAt, record := s.agent.getTime(), s.agent.registeredRecord.Load()
 	sender.Go(func() { s.sendRequests(ctx, stream) })
 	var joiner agentpb.UpdateJoiner
 	var specs agentpb.SpecCache
@@ -195,6 +195,9 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		}
 		if response.Redirect != nil {
 			return response.Redirect.Address, nil
+		}
+		if s.agent.registeredRecord.Load() != record {
+			return "", errors.New("process mode has become available, so the cells register again")
 		}
 		if s.agent.getTime()-s.sentAt.Load() >= heartbeatReplyInterval {
 			s.queued.Notify()
@@ -230,7 +233,7 @@ func (s *session) fillRequest(request *agentpb.SessionRequest) {
 	for _, c := range cells {
 		c.mutex.Lock()
 		request.Registrations = append(request.Registrations,
-			&ledgerpb.Registration{Cell: c.name, Platform: c.platform, Agent: s.agent.record, Retained: c.core.ListRetained()})
+			&ledgerpb.Registration{Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained()})
 		c.mutex.Unlock()
 	}
 }

@@ -48,6 +48,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"undeclared job gives the result of an undisturbed run", testUndeclaredModeAfterMove},
 		{"job in process mode keeps its memory through a drain, a crash and a lost disk", testProcessMode},
 		{"job that cannot be saved delays a drain, and falls back after a crash", testProcessModeFallback},
+		{"cell regains its engine after a failed trial", testEngineRecovery},
 		{"automatic job keeps its state and its staged outputs", testAutomaticModeAfterMove},
 		{"signalled job saves before its move", testStopSignal},
 		{"busy job is held to its reservation", testCoreLimit},

@@ -12,7 +12,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
@@ -36,7 +39,7 @@ type Config struct {
 type Driver struct {
 	config Config
 	// engineErr says why engine is nil.
-	engine    *engine
+	engine    atomic.Pointer[engine]
 	engineErr error
 }
 
@@ -49,17 +52,30 @@ func New(config Config) (*Driver, error) {
 	if err := sandbox.Probe(config.AllowNetwork); err != nil {
 		return nil, fmt.Errorf("sandbox unavailable: %w", err)
 	}
-	d := &Driver{config: config}
-	d.engine, d.engineErr = probeEngine(config)
+	probed, err := probeEngine(context.Background(), config)
+	d := &Driver{config: config, engineErr: err}
+	d.engine.Store(probed)
 	return d, nil
 }
 
 // DescribeEngine returns the engine of process mode, or why this host has none.
 func (d *Driver) DescribeEngine() (_ *ledgerpb.Engine, unavailable string) {
-	if d.engine == nil {
-		return nil, d.engineErr.Error()
+	if e := d.engine.Load(); e != nil {
+		return e.Engine, ""
 	}
-	return d.engine.Engine, ""
+	return nil, d.engineErr.Error()
+}
+
+// AwaitEngine repeats a failed trial of the engine until one passes, since a full disk or an overload may have caused the
+// failure. It returns nil if no trial has failed, or once ctx ends. It must be called at most once.
+func (d *Driver) AwaitEngine(ctx context.Context) *ledgerpb.Engine {
+	for delay := time.Second; errors.Is(d.engineErr, errTrialFailed) && wait.Sleep(ctx, delay); delay = min(2*delay, maxProbeInterval) {
+		if probed, err := probeEngine(ctx, d.config); err == nil {
+			d.engine.Store(probed)
+			return probed.Engine
+		}
+	}
+	return nil
 }
 
 // Start implements [driver.Driver].

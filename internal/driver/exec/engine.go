@@ -25,10 +25,13 @@ const (
 	// keptExecutableCount is for how many versions of Umbra, the present one included, a cell restores images.
 	keptExecutableCount = 4
 	engineProbeTimeout  = time.Minute
+	maxProbeInterval    = 30 * time.Second
 	probeLimitBytes     = 64 << 20
 )
 
 var (
+	errTrialFailed = errors.New("the trial of the engine failed")
+
 	// summarizedPaths match the files whose names and sizes stand for the host's system directories.
 	summarizedPaths = []string{"/usr/bin/*", "/usr/local/bin/*", "/usr/lib/*.so*", "/usr/lib64/*.so*", "/usr/lib/*-linux-*/*.so*"}
 	featuresPattern = regexp.MustCompile(`(?m)^(?:flags|Features)\s*:(.*)$`)
@@ -39,11 +42,17 @@ type engine struct {
 	*ledgerpb.Engine
 	path string
 	// executableDirectory has a file for each of Executables.
-	executableDirectory string
+	executableDirectory   string
+	computeRestoreTimeout func(memoryBytes int64) time.Duration
+}
+
+// computeRestoreTimeout allows a minute, and a second for each 50 MB. The engine never returns from the restore of some images.
+func computeRestoreTimeout(memoryBytes int64) time.Duration {
+	return time.Minute + time.Duration(memoryBytes/50e6)*time.Second
 }
 
 // probeEngine saves and restores a trial job. Its error says why this host cannot run jobs in process mode.
-func probeEngine(config Config) (*engine, error) {
+func probeEngine(ctx context.Context, config Config) (*engine, error) {
 	switch {
 	case config.EngineDirectory == "":
 		return nil, errors.New("the agent runs with --disable-process-mode")
@@ -54,13 +63,13 @@ func probeEngine(config Config) (*engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{Engine: &ledgerpb.Engine{Version: version}, path: path, executableDirectory: config.EngineDirectory}
+	e := &engine{Engine: &ledgerpb.Engine{Version: version}, path: path, executableDirectory: config.EngineDirectory, computeRestoreTimeout: computeRestoreTimeout}
 	if err := e.keepExecutable(); err != nil {
-		return nil, fmt.Errorf("keep a copy of the agent's binary: %w", err)
+		return nil, fmt.Errorf("%w: keep a copy of the agent's binary: %w", errTrialFailed, err)
 	}
-	output, err := e.runTrialJob()
+	output, err := e.runTrialJob(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("save and restore a trial job with %s: %w", path, err)
+		return nil, fmt.Errorf("%w: save and restore a job with %s: %w", errTrialFailed, path, err)
 	}
 	features := featuresPattern.FindStringSubmatch(output)
 	if features == nil {
@@ -150,13 +159,13 @@ func linkOrCopy(sourcePath, path string) error {
 }
 
 // runTrialJob saves a job that waits for a file, restores it where that exists, and returns what it then prints.
-func (e *engine) runTrialJob() (output string, err error) {
+func (e *engine) runTrialJob(ctx context.Context) (output string, err error) {
 	directory := filepath.Join(e.executableDirectory, "probe")
 	defer os.RemoveAll(directory)
 	if err := os.RemoveAll(directory); err != nil {
 		return "", err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), engineProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, engineProbeTimeout)
 	defer cancel()
 	for _, isRestored := range []bool{false, true} {
 		output, err = e.runTrialInstance(ctx, directory, isRestored)

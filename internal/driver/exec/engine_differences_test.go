@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 )
 
@@ -43,4 +47,48 @@ func TestEngineLocksAFileThroughEachOfItsLinks(t *testing.T) {
 	const script = `touch first; ln first second; flock first flock --nonblock second echo granted || echo refused`
 	require.NoError(t, startScript(t, script).checkLastLine("refused"))
 	require.ExpectedFailure(t, "process-mode-locks-by-name", startProcessScript(t, script).checkLastLine("refused"))
+}
+
+func TestEngineHasTheFileOperationsOfLinux(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{
+		`truncate -s 1M file; [ $(stat -c %b file) = 0 ]`,
+		`python3 -c 'import os; os.open(".", os.O_TMPFILE | os.O_RDWR)'`,
+	} {
+		script += " && echo supported || :"
+		require.NoError(t, startScript(t, script).checkLastLine("supported"))
+		require.ExpectedFailure(t, "process-mode-lacks-calls", startProcessScript(t, script).checkLastLine("supported"))
+	}
+}
+
+func TestRestoredJobSeesItsFilesUnchanged(t *testing.T) {
+	t.Parallel()
+	first := startProcessScript(t, `touch file; before=$(stat -c '%i %z' file)`+awaitFileScript+`[ "$before" != "$(stat -c '%i %z' file)" ] || echo unchanged`)
+	first.waitForOutput("waiting")
+	second := first.saveAndStop()
+	second.createFile("go")
+	second.startWithEngine()
+	require.ExpectedFailure(t, "process-mode-changes-inodes", second.checkLastLine("unchanged"))
+}
+
+// It is not parallel, since it measures the CPU time of this process.
+func TestSaveStaysWithinThePowerOfItsJob(t *testing.T) {
+	const coreLimit = 0.0001
+	j := startProcessScript(t, "head -c 30M /dev/urandom > /tmp/data"+awaitFileScript)
+	j.waitForOutput("waiting")
+	j.Instance.(driver.Metered).SetCoreLimit(coreLimit)
+	readCPUTime := func() time.Duration {
+		var used unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used))
+		return time.Duration(used.Nano())
+	}
+	startedAt, initialTime := time.Now(), readCPUTime()
+
+	j.pause()
+
+	var violation error
+	if coreCount := float64(readCPUTime()-initialTime) / float64(time.Since(startedAt)); coreCount > coreLimit {
+		violation = fmt.Errorf("the save used %.3f cores, expected at most %v", coreCount, coreLimit)
+	}
+	require.ExpectedFailure(t, "saves-exceed-power", violation)
 }

@@ -116,7 +116,7 @@ func (e *engine) openImage(stateDirectory, scratchDirectory string, secrets map[
 		i.isRestored = true
 		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, restoreDirectoryName)
 		i.manifest, i.keys, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory, secrets)
-		spec.Engine.MemoryExtents = i.manifest.MemoryExtents
+		spec.Engine.MemoryExtents, spec.Engine.RestoreTimeout = i.manifest.MemoryExtents, e.computeRestoreTimeout(spec.MemoryBytes)
 	}
 	i.pages.Cipher = i.keys.pages
 	spec.Executable = e.getExecutablePath(i.manifest.Executable)

@@ -50,27 +50,32 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 		}
 		return nil, errors.Join(removeImage(job.StateDirectory, job.ScratchDirectory), os.MkdirAll(spec.StateDirectory, 0o700))
 	}
-	if d.engine == nil {
+	e := d.engine.Load()
+	if e == nil {
 		return nil, fmt.Errorf("%w: process mode is unavailable: %w", driver.ErrHostFault, d.engineErr)
 	}
-	opened, err := d.engine.openImage(job.StateDirectory, job.ScratchDirectory, task.Spec.Exec.Secrets, spec)
-	return &processMode{engineID: d.engine.Id, image: opened}, err
+	opened, err := e.openImage(job.StateDirectory, job.ScratchDirectory, task.Spec.Exec.Secrets, spec)
+	return &processMode{engineID: e.Id, image: opened}, err
 }
 
 // PrepareStart implements [driver.Preparing].
 func (d *Driver) PrepareStart(job driver.Job) {
-	if d.engine != nil && ledger.GetPresentMode(job.Task) == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS {
-		_, _, _ = d.engine.unpackImage(job.StateDirectory, filepath.Join(job.ScratchDirectory, restoreDirectoryName), job.Task.Spec.Exec.Secrets) // Start repeats it, and reports a failure.
+	if e := d.engine.Load(); e != nil && ledger.GetPresentMode(job.Task) == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS {
+		_, _, _ = e.unpackImage(job.StateDirectory, filepath.Join(job.ScratchDirectory, restoreDirectoryName), job.Task.Spec.Exec.Secrets) // Start repeats it, and reports a failure.
 	}
 }
 
 // CheckImage implements [driver.Preparing].
 func (d *Driver) CheckImage(requirements []byte) error {
+	e := d.engine.Load()
+	if e == nil {
+		return d.engineErr
+	}
 	var manifest imageManifest
-	if err := errors.Join(d.engineErr, json.Unmarshal(requirements, &manifest)); err != nil {
+	if err := json.Unmarshal(requirements, &manifest); err != nil {
 		return err
 	}
-	return d.engine.checkManifest(manifest)
+	return e.checkManifest(manifest)
 }
 
 // ReadImageRequirements implements [driver.Imaging].

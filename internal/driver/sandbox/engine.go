@@ -49,6 +49,8 @@ type engine struct {
 	// isStopRequested is set from freeze to thaw.
 	isStopRequested bool
 	failure         error
+	// launchTime is how long the launcher had run, outside stops, at the monotonic time checkedAt.
+	launchTime, checkedAt time.Duration
 	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
 	memoryFiles atomic.Pointer[[]string]
 }
@@ -74,6 +76,19 @@ func (s *supervisor) launchEngine() (err error) {
 		go s.engine.prefaultMemory(config.Engine.MemoryExtents)
 	}
 	return err
+}
+
+// checkRestoreTime returns the exit of a restore that has run for longer than timeout, or nil. A call precedes each stop and each continuation.
+func (e *engine) checkRestoreTime(timeout time.Duration) *Exit {
+	now := readMonotonicClock()
+	if e.launcherID != 0 && !e.isRunning && len(e.stoppedIDs) == 0 {
+		e.launchTime += now - e.checkedAt
+	}
+	e.checkedAt = now
+	if timeout <= 0 || e.launchTime <= timeout {
+		return nil
+	}
+	return &Exit{Code: killedCode, Failure: fmt.Sprint("the engine did not restore the job within ", timeout), IsEngineFault: true, IsLaunchFault: true}
 }
 
 // recordExit takes the exit of a child of the supervisor, and returns that of the job if it has ended.

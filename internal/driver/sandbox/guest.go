@@ -95,7 +95,10 @@ func runGuestCommand(command, environment []string) (exitCode int, err error) {
 		return 0, err
 	}
 	defer input.Close()
-	commandID, err := forkAsJob(command, environment, input.Fd(), 0)
+	// The group of a new session is orphaned. The engine hangs up such a group at every exit, if it has a stopped process.
+	attributes := newUserNamespace(jobID, 0)
+	attributes.Setsid, attributes.Setpgid = false, true
+	commandID, err := forkAsJob(command, environment, input.Fd(), attributes)
 	if err != nil {
 		return 0, err
 	}

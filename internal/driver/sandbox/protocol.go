@@ -83,6 +83,8 @@ type Engine struct {
 	Path string
 	// ImageDirectory, if set, holds the files of an image, from which the job continues. They are deleted once it does.
 	ImageDirectory string
+	// RestoreTimeout, if positive, bounds the time for which the restore runs.
+	RestoreTimeout time.Duration
 	// MemoryExtents, which may be incomplete, is what that image fills of the job's memory file.
 	MemoryExtents []Extent
 	// MailboxDirectory, Notifications and MaxBodyBytes are those of the mailbox.Proxy that serves SocketPath.

@@ -183,6 +183,9 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	hasPower := s.directive.Share > 0 && readMonotonicClock() < s.directive.ExpiresAt
 	isHeldOrPaused := s.directive.IsHeld || s.directive.PauseNumber != 0
 	if s.engine != nil {
+		if exit := s.engine.checkRestoreTime(s.setup.Engine.RestoreTimeout); exit != nil {
+			return 0, exit
+		}
 		isPauseReported := s.directive.PauseNumber != 0 && s.directive.PauseNumber == s.reportedPauseNumber
 		s.engine.isImageAwaited = hasPower && isHeldOrPaused && !isPauseReported
 		s.engine.isSuspended = !hasPower && s.directive.PauseNumber == 0
@@ -304,17 +307,17 @@ func (s *supervisor) forkCommand() (err error) {
 	if err := lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount, maxThreadCount); err != nil {
 		return err
 	}
-	s.commandPID, err = forkAsJob(s.setup.Command, s.setup.Environment, 0, s.setup.OwnerID)
+	s.commandPID, err = forkAsJob(s.setup.Command, s.setup.Environment, 0, newUserNamespace(jobID, s.setup.OwnerID))
 	return errors.Join(err, lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount))
 }
 
-// forkAsJob starts command without capabilities, in a user namespace in which ownerID is jobID.
-func forkAsJob(command, environment []string, input uintptr, ownerID int) (processID int, err error) {
+// forkAsJob starts command without capabilities, given the attributes of a user namespace whose only ID is jobID.
+func forkAsJob(command, environment []string, input uintptr, attributes *syscall.SysProcAttr) (processID int, err error) {
 	path, err := findCommand(command[0], environment)
 	if err != nil {
 		return 0, err
 	}
-	processID, err = syscall.ForkExec(path, command, &syscall.ProcAttr{Env: environment, Files: []uintptr{input, 1, 2}, Sys: newUserNamespace(jobID, ownerID)})
+	processID, err = syscall.ForkExec(path, command, &syscall.ProcAttr{Env: environment, Files: []uintptr{input, 1, 2}, Sys: attributes})
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", path, err)
 	}
