@@ -29,7 +29,7 @@ def check_epochs(history: History) -> Violations:
                 yield f"{key}: revision {new['revision']} has an older epoch or checkpoint"
             if version == get_checkpoint_version(old):
                 continue
-            if version[0] != get_number(old, "epoch"):
+            if version[0] != get_number(old, "epoch") and version not in list_point_versions(old):
                 yield f"{key}: checkpoint {version} committed in epoch {old.get('epoch')}"
             holders = set(new["checkpoint"].get("holders", []))
             platforms = set(map(get_platform, holders))

@@ -104,7 +104,7 @@ func (t *taskEvidence) addRevision(position Position, revision *TaskRecord) {
 	if checkpoint.Version == previous.Checkpoint.Version {
 		return
 	}
-	if len(checkpoint.NewOutputs) > 0 {
+	if len(checkpoint.NewOutputs) > 0 && !previous.hasPoint(checkpoint.Version) {
 		t.requireEvent(evidence{JobCaptured, previous.Cell, checkpoint.Version}, position)
 	}
 	for _, holder := range checkpoint.Holders {
@@ -114,7 +114,10 @@ func (t *taskEvidence) addRevision(position Position, revision *TaskRecord) {
 
 func (t *taskEvidence) requireEvent(required evidence, position Position) {
 	if t.arrived[required] {
-		delete(t.arrived, required)
+		// The acknowledgement of a recovery point requires its events again.
+		if !t.last.hasPoint(required.version) {
+			delete(t.arrived, required)
+		}
 		return
 	}
 	if t.missing == nil {

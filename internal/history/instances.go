@@ -87,7 +87,8 @@ func (t *taskChecker) checkCheckpoint(previous, revision *Revision) {
 		t.report(RuleCheckpointLost, at, "checkpoint %v replaced the later checkpoint %v", checkpoint.Version, previous.Checkpoint.Version)
 		return
 	}
-	if !previous.IsStarted() || checkpoint.Epoch != previous.Epoch {
+	// checkPoints has checked the epoch of a version that was first recorded as a recovery point.
+	if (!previous.IsStarted() || checkpoint.Epoch != previous.Epoch) && !previous.hasPoint(checkpoint.Version) {
 		t.report(RuleStaleCommit, at, "checkpoint %v committed in state %s under epoch %d", checkpoint.Version, previous.State, previous.Epoch)
 		return
 	}

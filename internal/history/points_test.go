@@ -26,6 +26,16 @@ func (f *fixture) discardPoint() {
 	start.Sequence, start.StateDigest = 1, "state-1"
 }
 
+// acknowledgePoint commits the version of the move as a checkpoint with the given holders, while the second instance runs.
+func (f *fixture) acknowledgePoint(holders ...string) {
+	record, finished := *f.getJob(2), f.getJob(3)
+	record.Revision, record.Points = 4, nil
+	record.Checkpoint = Checkpoint{Version{1, 2}, true, holders, 2, finished.Checkpoint.NewOutputs[:1]}
+	finished.Revision, finished.Checkpoint.NewOutputs = 5, finished.Checkpoint.NewOutputs[1:]
+	f.calls[3] = newCall(MethodFinalRead, 61*second, f.job[3])
+	f.job = slices.Insert(f.job, 3, newTaskCommit(30*second, record))
+}
+
 func TestCheckFollowsBranchesOfRecoveryPoints(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*fixture)
@@ -37,6 +47,12 @@ func TestCheckFollowsBranchesOfRecoveryPoints(t *testing.T) {
 			finished := &f.getJob(3).Checkpoint
 			finished.OutputCount, finished.NewOutputs = 2, finished.NewOutputs[1:]
 		}, ""},
+		"the point is acknowledged later":           {func(f *fixture) { f.acknowledgePoint("p0-c0", "p0-c1", "p1-c0") }, ""},
+		"the point is acknowledged with two copies": {func(f *fixture) { f.acknowledgePoint("p0-c0", "p1-c0") }, RuleInsufficientCopies},
+		"a discarded point is acknowledged": {func(f *fixture) {
+			f.discardPoint()
+			f.acknowledgePoint("p0-c0", "p0-c1", "p1-c0")
+		}, RuleStaleCommit},
 		"a discarded branch's output commits": {(*fixture).discardPoint, RuleOutputMismatch},
 		"the point's output is skipped": {func(f *fixture) {
 			finished := &f.getJob(3).Checkpoint

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -104,6 +106,12 @@ func isHandedOffAsPoint(old, task *ledgerpb.Task) bool {
 	return isNewPoint(old, task) && slices.Contains(FindPoint(task, task.Recovery.LastVersion).GetHolders(), task.Cell)
 }
 
+// isPointAcknowledged reports whether the checkpoint of task is a recovery point of old. That point has passed the fence when it was recorded.
+func isPointAcknowledged(old, task *ledgerpb.Task) bool {
+	point := FindPoint(old, task.Checkpoint.GetContent())
+	return point != nil && proto.Equal(point.Content, task.Checkpoint.Content) && point.OutputCount == task.Checkpoint.OutputCount
+}
+
 // checkPoints requires that the task's checkpoint and recovery points remain one chain.
 func checkPoints(old, task *ledgerpb.Task) error {
 	if task.Recovery == nil && old.GetRecovery() == nil {
@@ -111,7 +119,8 @@ func checkPoints(old, task *ledgerpb.Task) error {
 	}
 	last, oldLast := task.Recovery.GetLastVersion(), old.GetRecovery().GetLastVersion()
 	switch {
-	case CompareVersions(last, oldLast) < 0, IsNewCheckpoint(old, task) && CompareVersions(task.Checkpoint.GetContent(), oldLast) < 0:
+	case CompareVersions(last, oldLast) < 0,
+		IsNewCheckpoint(old, task) && !isPointAcknowledged(old, task) && CompareVersions(task.Checkpoint.GetContent(), oldLast) < 0:
 		return fmt.Errorf("a new version precedes the recovery point epoch=%d sequence=%d: %w", oldLast.Epoch, oldLast.Sequence, ErrVersionMismatch)
 	case isNewPoint(old, task) && (!IsStarted(old) || last.Epoch != old.Epoch):
 		return fmt.Errorf("recovery point epoch=%d, current epoch=%d: %w", last.Epoch, old.GetEpoch(), ErrEpochMismatch)

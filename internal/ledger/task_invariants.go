@@ -176,7 +176,7 @@ func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task
 		return nil
 	}
 	content := checkpoint.GetContent()
-	if !IsStarted(old) || content.GetEpoch() != old.Epoch {
+	if (!IsStarted(old) || content.GetEpoch() != old.Epoch) && !isPointAcknowledged(old, task) {
 		return fmt.Errorf("checkpoint epoch=%d, current epoch=%d: %w", content.GetEpoch(), old.GetEpoch(), ErrEpochMismatch)
 	}
 	if CompareVersions(content, previous.GetContent()) < 0 || !ListsNewOutputs(checkpoint, previous) {

@@ -45,7 +45,7 @@ func TestFailingCellSendsOneCopyAndDrainedCellSendsAll(t *testing.T) {
 		"failing, agent of 0.1.0": {newDataPlane(t, 2, 3), true, 2},
 	} {
 		d := test.d
-		id := d.submit("p0-c0")
+		id := d.submit("p0-c0", withLargeState)
 		if test.isFailing {
 			d.publish("p0-c0", true)
 		} else {
@@ -82,7 +82,7 @@ func TestJobThatItsHolderCanTakeMovesBeforeOneThatMustBeSentWhole(t *testing.T) 
 
 func TestJobThatExitsDuringOneCopyMoveCommitsItsResult(t *testing.T) {
 	d := newPointPlane(t)
-	id := d.submit("p0-c0")
+	id := d.submit("p0-c0", withLargeState)
 	d.publish("p0-c0", true)
 	move := d.state.Task(id).Move
 	if len(move.GetChain()) != 1 {

@@ -130,8 +130,10 @@ func TestJobWithCheckpointTakesPointsOnlyWithStorageForThreeVersions(t *testing.
 
 func TestHandoffAsPointReservesThirdVersion(t *testing.T) {
 	d := newPointPlane(t)
-	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Cells = []string{"p0-c0", "p1-c0"} })
+	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Cells = []string{"p0-c0", "p0-c1"} })
 	d.checkpoint(id)
+	d.silencePlatform("p1") // No checkpoint can be acknowledged.
+	d.advance(4 * second)
 
 	d.publish("p0-c0", true)
 

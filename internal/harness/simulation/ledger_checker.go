@@ -250,7 +250,9 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 		return
 	}
 	c.counters["checkpoints acknowledged"]++
-	if !wasStarted || content.GetEpoch() != old.Epoch {
+	if !isNewPoint(old, content) {
+		c.counters["recovery points acknowledged"]++
+	} else if !wasStarted || content.GetEpoch() != old.Epoch {
 		c.Failf("P3: task %d committed a checkpoint of epoch %d in epoch %d", task.Id, content.GetEpoch(), old.GetEpoch())
 	}
 	l.checkOutputs(task.Id, task.Checkpoint.GetNewOutputs(), task.Checkpoint.GetOutputCount()-old.GetCheckpoint().GetOutputCount())

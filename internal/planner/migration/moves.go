@@ -93,11 +93,15 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 
 // chooseChain sets the chain of the task's move, and designates its members in object.
 func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
-	if receiver := m.chooseFirstReceiver(now, object, task); m.mayShortenChain(task, receiver) {
+	receiver := m.chooseFirstReceiver(now, object, task)
+	mayShorten := m.mayShortenChain(task, receiver)
+	// A job that takes recovery points has more state than its backplanes can acknowledge before a failing cell dies.
+	if !mayShorten || task.Recovery.GetLocalInterval() == 0 {
+		task.Move.Chain = m.chooseFullChain(now, object, task)
+	}
+	if mayShorten && len(task.Move.Chain) == 0 {
 		task.Move.Chain = []string{receiver}
 		m.replicas.GrowForPoints(object, task)
-	} else {
-		task.Move.Chain = m.chooseFullChain(now, object, task)
 	}
 	if len(task.Move.Chain) == 0 {
 		return false
@@ -110,7 +114,7 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 }
 
 // mayShortenChain reports whether the task's move may end with a copy on receiver alone, which may
-// be empty. A failing cell may die at any moment, so its jobs leave first and get further copies afterwards.
+// be empty. A failing cell may die at any moment, so a job may leave first and get further copies afterwards.
 func (m *Manager) mayShortenChain(task *ledgerpb.Task, receiver string) bool {
 	return receiver != "" && m.isFailing(task.Cell) && m.replicas.SupportsRecoveryPoints(task.Cell) && m.replicas.SupportsRecoveryPoints(receiver) &&
 		m.replicas.HasStorageForPoints(task, receiver)

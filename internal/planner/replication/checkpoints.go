@@ -57,6 +57,7 @@ func describeVersion(now int64, task *ledgerpb.Task, reported *ledgerpb.Checkpoi
 	}
 	return &ledgerpb.Checkpoint{
 		Content: content, WorkDone: reported.WorkDone, CommittedAt: now, OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
+		OutputsAheadCount: reported.OutputsAheadCount,
 	}, nil
 }
 
@@ -105,6 +106,7 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		if task.Recovery == nil {
 			continue
 		}
+		m.releaseHandoffLogs(transaction, task)
 		// The transaction that records a task's first point may also finish it.
 		old, isFinished := m.state.Task(task.Id), ledger.IsFinished(task)
 		if isFinished && len(ledger.GetPoints(task)) > 0 || len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || isFinished || ledger.IsNewCheckpoint(old, task)) {
@@ -196,7 +198,9 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	}
 	old := m.state.Task(task.Id)
 	hasEnded := ledger.IsStarted(old) && (!ledger.IsStarted(task) || task.Epoch != old.Epoch)
-	if !hasEnded || ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0 {
+	// A recovery point ends with its task, so it saves the logs only for an instance that restores them at once.
+	isRestored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0
+	if !hasEnded || isRestored || ledger.IsNewCheckpoint(old, task) {
 		return
 	}
 	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)

@@ -29,12 +29,17 @@ func listSpareReplicas(object *ledgerpb.Object, task *ledgerpb.Task) (spares []*
 }
 
 // countMissingSpares returns how many more spare replicas, apart from excluded, should hold the point or a later one.
-// The point needs a copy to resume from, and a second one if the job's state is replicated periodically.
+// The point needs a copy to resume from, and a second one if the job's state is replicated periodically. A handoff needs those of a checkpoint.
 func countMissingSpares(object *ledgerpb.Object, task *ledgerpb.Task, point *ledgerpb.Content, excluded *ledgerpb.Replica) int {
 	spares, missingCount := listSpareReplicas(object, task), 1
 	isStored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.FindReplica(object, task.Cell).GetPoint(), point) >= 0
 	isReplicated := ledger.GetReplicationInterval(task) < task.Spec.Duration && len(spares) > 0
+	isHandoff := ledger.FindPoint(task, point).GetIsHandoff()
 	switch {
+	case isHandoff && ledger.IsStarted(task):
+		missingCount = max(1, min(ledger.RequiredCopies-1, len(spares)))
+	case isHandoff:
+		missingCount = max(1, len(spares))
 	case isStored && !isReplicated:
 		missingCount = 0
 	case !ledger.IsStarted(task) && isReplicated:
@@ -128,30 +133,43 @@ func (m *Manager) admitPointFetches(object *ledgerpb.Object, task *ledgerpb.Task
 		}
 	}
 	point := m.findUnderReplicatedPoint(object, task)
-	if point == nil || !m.isPointAvailable(object, point) {
+	if point == nil {
+		return
+	}
+	fetched := findLastSharedPoint(task)
+	if ledger.CompareVersions(fetched.GetContent(), point.Content) < 0 || !m.isPointAvailable(object, fetched) {
+		fetched = point
+	}
+	if !m.isPointAvailable(object, fetched) {
 		return
 	}
 	missingCount := countMissingSpares(object, task, point.Content, nil)
 	for _, spare := range listSpareReplicas(object, task) {
 		if missingCount > 0 && ledger.CompareVersions(spare.Point, point.Content) < 0 && m.SupportsRecoveryPoints(spare.Cell) {
 			missingCount--
-			if spare.FetchingPoint == nil && m.mayCopyPoint(spare.Cell, point) {
-				spare.FetchingPoint = point.Content
+			if spare.FetchingPoint == nil && m.mayCopyPoint(spare.Cell, fetched) {
+				spare.FetchingPoint = fetched.Content
 			}
 		}
 	}
 }
 
-// findUnderReplicatedPoint returns the last point that has left the cell of the task's instance, if it lacks copies, or nil.
-func (m *Manager) findUnderReplicatedPoint(object *ledgerpb.Object, task *ledgerpb.Task) *ledgerpb.Checkpoint {
-	point := ledger.GetResumePoint(task)
+// findLastSharedPoint returns the last point or checkpoint that has left the cell of the task's instance, or nil.
+func findLastSharedPoint(task *ledgerpb.Task) *ledgerpb.Checkpoint {
 	if ledger.IsStarted(task) {
-		point = ledger.FindOffCellCheckpoint(task)
+		return ledger.FindOffCellCheckpoint(task)
 	}
-	if point == task.GetCheckpoint() || task.Move != nil || countMissingSpares(object, task, point.Content, nil) <= 0 {
-		return nil
+	return ledger.GetResumePoint(task)
+}
+
+// findUnderReplicatedPoint returns that point, or else the last handoff, if it lacks copies, or nil.
+func (m *Manager) findUnderReplicatedPoint(object *ledgerpb.Object, task *ledgerpb.Task) *ledgerpb.Checkpoint {
+	for _, point := range [...]*ledgerpb.Checkpoint{findLastSharedPoint(task), findHandoffPoint(task)} {
+		if point != nil && point != task.Checkpoint && task.Move == nil && countMissingSpares(object, task, point.Content, nil) > 0 {
+			return point
+		}
 	}
-	return point
+	return nil
 }
 
 // mayCopyPoint reports whether the named cell has a slot for a further copy of the point, and no evacuation needs a backplane that the copy may cross.

@@ -45,6 +45,7 @@ func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Tas
 	if refusal != nil {
 		return refusal
 	}
+	point.IsHandoff = report.MoveAttempt != 0
 	object := m.editObject(transaction.Time, task)
 	for _, name := range requiredCells {
 		if !ledger.HasData(point.Content) || !m.SupportsRecoveryPoints(name) || !m.hasReceipt(ledger.FindReplica(object, name), report.Receipts) {
@@ -148,6 +149,7 @@ func (m *Manager) repairPoints(now int64, old *ledgerpb.Task, object *ledgerpb.O
 	task := lifecycle.CopyTask(old)
 	m.resolveResumePoint(now, task, object, isWaitReported)
 	m.syncPoints(task, object)
+	m.acknowledgeHandoffPoint(now, task, object)
 	if proto.Equal(task.Recovery, old.Recovery) {
 		return old
 	}
