@@ -73,7 +73,10 @@ func TestDrainedCellKeepsUnsavedLogsWithoutACopy(t *testing.T) {
 	if scheduled := cell.ListScheduledObjects(); cell.ObjectCount() != 0 || len(scheduled) != 1 || !ledger.HasUnsavedLogs(scheduled[0], "p0-c0") {
 		t.Fatalf("copy count = %d, scheduled objects = %v, expected only logs", cell.ObjectCount(), scheduled)
 	}
-	d.now += 7 * 24 * hour
+	// One step of a week would pause expiry, as a possible error of the clocks.
+	for end := d.now + 7*24*hour; d.now < end; d.now += 5 * minute {
+		d.publish("p0-c0", true)
+	}
 	if d.advance(1_000); len(cell.ListScheduledObjects()) != 0 {
 		t.Errorf("scheduled objects = %v, expected none after the retention", cell.ListScheduledObjects())
 	}
