@@ -34,11 +34,8 @@ type limitMonitor struct {
 
 // enforceLimit returns once the job is within the limit, with the time that the check took while the job ran.
 func (m *limitMonitor) enforceLimit() time.Duration {
-	stopNumber := m.supervisor.stopNumber.Load()
-	if stopNumber != 0 && stopNumber == m.checkedStop {
-		return 0
-	}
-	m.checkedStop = stopNumber
+	m.supervisor.awaitStopEnd(m.checkedStop)
+	m.checkedStop = m.supervisor.stopNumber.Load()
 	startedAt := time.Now()
 	violation := m.check()
 	duration := time.Since(startedAt)

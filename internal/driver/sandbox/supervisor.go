@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -77,6 +78,7 @@ type supervisor struct {
 	// stopNumber is 0 while the job may run, and counts its stops otherwise. One measurement holds for a whole stop.
 	stopNumber              atomic.Uint64
 	stopCount, measuredStop uint64
+	stopEnded               sync.Cond
 
 	directive           directive
 	commandPID          int
@@ -97,7 +99,7 @@ func runSupervisor() {
 	decoder := json.NewDecoder(control)
 	s := &supervisor{
 		encoder: json.NewEncoder(control), directives: make(chan directive), rechecks: make(chan recheck), childSignals: make(chan os.Signal, 1),
-		createdAt: readMonotonicClock(),
+		createdAt: readMonotonicClock(), stopEnded: sync.Cond{L: new(sync.Mutex)},
 	}
 	signal.Notify(s.childSignals, unix.SIGCHLD)
 	err := decoder.Decode(&s.setup)
@@ -202,7 +204,7 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	hasBudget, budgetDelay := s.checkBudget()
 	elapsed := time.Since(s.startedAt) % throttlePeriod
 	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
-		s.stopNumber.Store(0)
+		s.endStop()
 		s.stopper.thaw()
 		return min(runTime-elapsed, budgetDelay), nil
 	}
@@ -256,6 +258,22 @@ func (s *supervisor) stopJob() (time.Duration, *Exit) {
 		s.sendEvent(event{PauseNumber: s.directive.PauseNumber})
 	}
 	return math.MaxInt64, nil // Only a directive changes anything.
+}
+
+func (s *supervisor) endStop() {
+	s.stopEnded.L.Lock()
+	defer s.stopEnded.L.Unlock()
+	s.stopNumber.Store(0)
+	s.stopEnded.Broadcast()
+}
+
+// awaitStopEnd returns once the stop with stopNumber, which may be 0 for none, is over. Polling would draw power that a suspended job does not have.
+func (s *supervisor) awaitStopEnd(stopNumber uint64) {
+	s.stopEnded.L.Lock()
+	defer s.stopEnded.L.Unlock()
+	for stopNumber != 0 && s.stopNumber.Load() == stopNumber {
+		s.stopEnded.Wait()
+	}
 }
 
 // findCommand looks name up in the PATH of environment.
