@@ -1,0 +1,12 @@
+# CPU time that no limit held
+
+**Found** by a review of the known issues. The short-lived children of a 1 W job that ignored `SIGCHLD` used 2.7 W. The supervisors of 20 suspended jobs used 1.3 W on a cell with 0.2 W.
+
+**Cause.** The kernel adds the time of such a child to no other process, so samples miss it. The monitors of memory and storage woke 25 times a second during a stop.
+
+**Fix.** An inherited task clock of `perf_event_open` is a lower bound of the CPU time of a job that ignores `SIGCHLD`; the children now use 0.67 W. Intercepting `exit_group` would have needed no such permission,
+but a signal could then fail that call. A parent with `SA_NOCLDWAIT` does not show in `/proc`, and still escapes. The monitors wait for the end of the stop, which leaves 0.18 W.
+
+Saves and transfers are still outside every budget: four images of 300 MiB took 11 s of CPU time, which 0.2 W pays for in 7 minutes. No fix was attempted.
+
+**Test.** `TestCPUTimeIncludesChildrenThatNobodyReaps` and `TestLimitMonitorSleepsWhileItsJobIsStopped`. `TestSaveStaysWithinThePowerOfItsJob` is an expected failure.
