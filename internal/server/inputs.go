@@ -67,7 +67,7 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 	calls.SetLimit(maxConcurrentPins)
 	for name, pin := range pins {
 		calls.Go(func() error {
-			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}}
+			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}, LatestTime: s.submissions.GetLatestTime()}
 			object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: name.tenant, Name: name.name}, command, nil)
 			pin.artifact, pin.err = object, err
 			// A leader of release 0.1.0 does not renew the deadline.

@@ -1285,6 +1285,13 @@ func (m *ArtifactCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LatestTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestTime))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CallId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallId))
@@ -2227,6 +2234,9 @@ func (m *ArtifactCommand) SizeVT() (n int) {
 	}
 	if m.CallId != 0 {
 		n += 9
+	}
+	if m.LatestTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5157,6 +5167,25 @@ func (m *ArtifactCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ArtifactCommand_Unpin{Unpin: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestTime", wireType)
+			}
+			m.LatestTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,11 +42,12 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		if old.Content == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
 		}
-		if kind.PinUntil <= old.PinnedUntil && now+SubmissionLease-pinRenewalInterval < old.SubmissionDeadline {
+		deadline := max(now, command.LatestTime) + SubmissionLease
+		if kind.PinUntil <= old.PinnedUntil && deadline-pinRenewalInterval < old.SubmissionDeadline {
 			return &ledgerpb.Result{Object: old}
 		}
 		// The deadline always grows, so that an unpin that was prepared earlier is refused.
-		object.PinnedUntil, object.SubmissionDeadline = max(old.PinnedUntil, kind.PinUntil), max(old.SubmissionDeadline+1, now+SubmissionLease)
+		object.PinnedUntil, object.SubmissionDeadline = max(old.PinnedUntil, kind.PinUntil), max(old.SubmissionDeadline+1, deadline)
 	case *ledgerpb.ArtifactCommand_Unpin:
 		if kind.Unpin.ObjectId != old.Id || kind.Unpin.SubmissionDeadline != old.SubmissionDeadline {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "artifact %q was pinned again", command.Name)

@@ -24,6 +24,7 @@ type shardHealth struct {
 	isAvailable atomic.Bool
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
+	ledgerTime             atomic.Int64
 }
 
 // rank orders the shards for a task that needs minPower, best first.
@@ -39,9 +40,18 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 	health := &r.shardHealth[shard]
 	health.isAvailable.Store(result != nil)
 	if result != nil {
+		health.ledgerTime.Store(result.Time)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
 	}
+}
+
+// GetLatestTime returns the latest ledger time that the last successful probe of any shard has shown.
+func (r *Router) GetLatestTime() (latest int64) {
+	for shard := range r.LoadView().ShardCount {
+		latest = max(latest, r.shardHealth[shard].ledgerTime.Load())
+	}
+	return latest
 }
 
 // IsAvailable reports whether the last probe of shard succeeded.

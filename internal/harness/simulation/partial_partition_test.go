@@ -1,0 +1,27 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+)
+
+func TestLeaderThatNoCellReachesGivesWay(t *testing.T) {
+	runFleetScript(t, func(f scriptedFleet) {
+		leader := f.findLeader(0).server.name
+		for _, cell := range f.fleet.cells {
+			f.network.Block(cell.name, leader)
+			f.network.Block(leader, cell.name)
+		}
+		f.runFor(30 * time.Second)
+
+		var err error
+		if record := f.getVictimRecord(); !ledger.IsSchedulable(record) {
+			err = fmt.Errorf("seed %d: liveness = %s, although the cell reaches a majority of the servers", f.seed, record.Liveness)
+		}
+		require.ExpectedFailure(t, "leader-cut-off-from-cells", err)
+	})
+}
