@@ -98,6 +98,9 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	}
 	evaluate[any](page, "fetch('fleet.json', {headers: {Authorization: 'Bearer ' + sessionStorage['umbra-token']}}).then((response) => document.title = response.status)")
 	page.waitUntil("document.title === '403'")
+	// The page sets its clock by this header.
+	evaluate[any](page, "fetch('/umbra.v1.TokenService/GetIdentity', {method: 'POST', body: '{}'}).then((response) => document.title = response.headers.get('Date'))")
+	page.waitUntil("document.title.endsWith('GMT')")
 }
 
 func TestDashboardShowsAMoveAndAnOutage(t *testing.T) {

@@ -1,5 +1,6 @@
 // Calls to the server that served the page. The token is kept for the lifetime of the tab.
 
+import { synchronizeClock } from "./clock.js";
 import { replaceEnumNames } from "./format.js";
 
 const TOKEN_KEY = "umbra-token";
@@ -27,6 +28,7 @@ async function fetchResponse(path, options = {}) {
   }).catch(() => {
     throw new CallError(0, "The server does not answer.");
   });
+  synchronizeClock(response.headers.get("Date"));
   if (response.ok) return response;
   const isJSON = response.headers.get("Content-Type")?.includes("json");
   throw new CallError(response.status, replaceEnumNames(isJSON ? (await response.json()).message : await response.text()));

@@ -49,7 +49,8 @@ function showSignIn(message) {
   refreshNumber++;
   clearTimeout(staleTimer);
   getElement("banner").hidden = true;
-  for (const id of ["totals", "lists", "details"]) updateChildren(getElement(id));
+  for (const id of ["totals", "lists", "details", "question"]) updateChildren(getElement(id));
+  getElement("confirmation").close();
   fleetMap.update([]);
   getElement("application").hidden = true;
   getElement("sign-in").hidden = false;

@@ -1,5 +1,6 @@
 // A step chart of reserved watts over time, below the limit if there is one.
 
+import { getServerTime } from "./clock.js";
 import { createElement } from "./dom.js";
 import { formatSeconds, formatWatts } from "./format.js";
 
@@ -8,7 +9,7 @@ const MIN_SPAN_MS = 60000;
 
 // steps holds { start, reserved, limit } in order of time. The last one holds indefinitely.
 export function createStepChart(resource, steps) {
-  const now = Date.now();
+  const now = getServerTime();
   const span = Math.max(MIN_SPAN_MS, 1.08 * (Date.parse(steps.at(-1).start) - now));
   const peak = steps.reduce((highest, step) => Math.max(highest, step.limit ?? 0, step.reserved), 1);
   const getX = (start) => (LEFT + ((WIDTH - LEFT) * Math.max(0, Date.parse(start) - now)) / span).toFixed(1);

@@ -56,7 +56,7 @@ export function createAttentionPreview({ cells }) {
 }
 
 export function createAttentionList({ cells }, route) {
-  const affected = listCellsBySeverity(cells), first = Number(route.page ?? 0), end = first + PAGE_CELL_COUNT;
+  const affected = listCellsBySeverity(cells), first = route.page > 0 && route.page < affected.length ? Number(route.page) : 0, end = first + PAGE_CELL_COUNT;
   return createCard(
     createHeading("Cells that need attention", first > 0 && createLink({ page: "" }, "First page"), end < affected.length && createLink({ page: end }, "Next page")),
     createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits."));

@@ -1,5 +1,6 @@
 // Formatting of API values. The JSON mapping omits zeros and sends 64-bit integers as strings.
 
+import { getServerTime } from "./clock.js";
 import { createElement } from "./dom.js";
 
 function formatScaled(value, threshold, unit) {
@@ -30,7 +31,7 @@ export function formatSeconds(value) {
 
 export function formatDistance(timestamp) {
   if (!timestamp) return "";
-  const seconds = Math.round((Date.parse(timestamp) - Date.now()) / 1000);
+  const seconds = Math.round((Date.parse(timestamp) - getServerTime()) / 1000);
   if (seconds === 0) return "now";
   return seconds > 0 ? `in ${formatSeconds(seconds)}` : `${formatSeconds(-seconds)} ago`;
 }

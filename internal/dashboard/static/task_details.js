@@ -8,7 +8,7 @@ import {
   formatWattHours, formatWatts,
 } from "./format.js";
 import {
-  createApprovalButtons, createCellLink, createCloseLink, createStateBadge, describeGrant, describeRequest, describeResumption, describeWindow,
+  createApprovalButtons, createCellLink, createCloseLink, createStateBadge, describeGrant, describeRequest, describeResumption, describeWait, describeWindow,
   isStarted, LIVE_STATES, needsApproval,
 } from "./tasks.js";
 
@@ -24,7 +24,7 @@ function describeUsage({ energyWattHours, transferredBytes, moveCount = 0, cpuTi
   ].filter(Boolean).join(", ");
 }
 
-// A job that a signal ends has 128 plus the signal's number as its exit code.
+// A job that a signal ends has 128 plus the signal's number as its exit code. A program can also exit with that code.
 const SIGNAL_NAMES = ["HUP", "INT", "QUIT", "ILL", "TRAP", "ABRT", "BUS", "FPE", "KILL", "USR1", "SEGV", "USR2", "PIPE", "ALRM", "TERM"];
 const describeSignal = (exitCode) => SIGNAL_NAMES[exitCode - 129] && `SIG${SIGNAL_NAMES[exitCode - 129]}`;
 
@@ -63,17 +63,25 @@ function listProfileSteps(segments) {
 
 function createHistory(task, decisions) {
   const items = decisions.map(createDecisionItem);
-  if (task.verdict) items.splice(decisions.findLastIndex(({ outcome }) => outcome === "OUTCOME_NEEDS_APPROVAL") + 1, 0, createElement("li", {}, describeVerdict(task)));
+  const isAnswered = ({ outcome, decidedAt }) => outcome === "OUTCOME_NEEDS_APPROVAL" && Date.parse(decidedAt) <= Date.parse(task.verdict.decidedAt);
+  if (task.verdict) items.splice(decisions.findLastIndex(isAnswered) + 1, 0, createElement("li", {}, describeVerdict(task)));
   return createElement("ol", { class: "history" }, items.reverse());
 }
 
-// An approver may not read logs, and a cell may be out of reach. Neither hides the rest of the task.
-async function loadLogs(viewer, task) {
-  if (!task.spec?.exec || !task.startedAt || !(viewer.isOperator || viewer.tenant)) return [];
-  return Promise.all(Object.entries({ stdout: "End of the output", stderr: "End of the error output" }).map(async ([stream, title]) => {
-    const text = await getLogTail(task.tenant, task.requestId, stream).catch((error) => `Not available: ${error.message}`);
-    return text && [createElement("h3", {}, title), createElement("pre", {}, text)];
-  }));
+const LOG_TITLES = { stdout: "End of the output", stderr: "End of the error output" }, MAX_LOG_WAIT_MS = 500;
+// The log tails of the task in the panel, and their read in progress, which may outlast several refreshes.
+let logs = {};
+
+// An approver may not read logs, and a cell may be out of reach. Neither hides or delays the rest of the task.
+async function loadLogs(viewer, { tenant, requestId, spec, startedAt }) {
+  if (!spec?.exec || !startedAt || !(viewer.isOperator || viewer.tenant)) return [];
+  if (logs.viewer !== viewer || logs.tenant !== tenant || logs.requestId !== requestId) logs = { viewer, tenant, requestId, texts: { stdout: "Loading…" } };
+  const current = logs;
+  current.reading ??= Promise.all(Object.keys(LOG_TITLES).map(async (stream) => {
+    current.texts[stream] = await getLogTail(tenant, requestId, stream).catch((error) => `Not available: ${error.message}`);
+  })).then(() => delete current.reading);
+  await Promise.race([current.reading, new Promise((resolve) => setTimeout(resolve, MAX_LOG_WAIT_MS))]);
+  return Object.entries(LOG_TITLES).map(([stream, title]) => current.texts[stream] && [createElement("h3", {}, title), createElement("pre", {}, current.texts[stream])]);
 }
 
 export async function loadTaskDetails(viewer, tenant, requestId) {
@@ -81,20 +89,22 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
     await Promise.all(["ExplainTask", "ListDecisions"].map((method) => callMethod(`TaskService/${method}`, { tenant, requestId })));
   const { spec = {} } = task;
   const isWaiting = LIVE_STATES.includes(task.state) && outlook?.outcome === "OUTCOME_DEFERRED";
+  const isUnreachable = LIVE_STATES.includes(task.state) && outlook?.reason?.code === "REASON_CODE_CELL_UNREACHABLE";
   return [
     createHeading([task.requestId, " ", createStateBadge(task)], !viewer.tenant && needsApproval(task) && createApprovalButtons(task), createCloseLink()),
     createFields({
+      Warning: isUnreachable && outlook.reason.message,
       Tenant: task.tenant,
       Request: `${describeRequest(task)}, ${formatEnum(spec.priority ?? "standard")} priority`,
       Granted: isStarted(task) && describeGrant(task),
       Resumes: describeResumption(task),
-      "Waits for": isWaiting && (formatShortfall(outlook.reason) || outlook.reason?.message),
+      "Waits for": isWaiting && describeWait(outlook.reason),
       "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
       Command: formatCommand(spec.exec?.command),
       Labels: Object.entries(spec.labels ?? {}).map((pair) => pair.join("=")).join(", "),
       Deadline: formatTime(spec.deadline),
       Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision) : formatTime(task.startedAt),
-      Finish: formatTime(task.finishedAt ?? outlook?.window?.end),
+      Finish: !isUnreachable && formatTime(task.finishedAt ?? outlook?.window?.end),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
       "Moving to": task.move?.targetCell,
       Checkpoint: describeCheckpoint(task, holders),
@@ -102,7 +112,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Usage: task.startedAt && describeUsage(task),
       Attempts: task.failedAttempts && `${formatCount(task.failedAttempts)} of ${formatCount(spec.maxAttempts)} failed`,
       Failure: task.failure,
-      Signal: describeSignal(task.exitCode),
+      "Possible signal": describeSignal(task.exitCode),
       "Exit code": !task.failure?.includes("exit_code") && task.exitCode?.toString(),
     }),
     await loadLogs(viewer, task),

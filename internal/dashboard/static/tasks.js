@@ -1,26 +1,42 @@
 // The lists of tasks.
 
 import { listTasks } from "./api.js";
+import { getServerTime } from "./clock.js";
 import { createCallButton, createCard, createHeading, createLink, createTable } from "./dom.js";
 import { createBadge, formatBytes, formatDistance, formatEnum, formatSeconds, formatShortfall, formatWatts } from "./format.js";
 
 const addStatePrefix = (name) => `TASK_STATE_${name}`;
 export const LIVE_STATES = ["PENDING", "RUNNING", "SUSPENDED", "MOVING"].map(addStatePrefix);
 export const TASK_STATES = [...LIVE_STATES, ...["SUCCEEDED", "FAILED", "CANCELLED", "REJECTED"].map(addStatePrefix)];
-const PAGE_SIZE = 50, PREVIEW_SIZE = 5;
+const PAGE_SIZE = 50, PREVIEW_SIZE = 5, MAX_ESTIMATE_AGE_MS = 3000;
 
 export const createTaskLink = (task) => createLink({ tenant: task.tenant, task: task.requestId, cell: "" }, task.requestId);
 export const createCellLink = (name) => name && createLink({ cell: name, task: "", tenant: "" }, name);
 export const createCloseLink = () => createLink({ cell: "", task: "", tenant: "" }, "Close");
 
 export const describeRequest = ({ spec = {} }) => `${formatWatts(spec.powerWatts)} for ${formatSeconds(spec.duration)}`;
-export const describeWindow = ({ window }) => (window?.start ? `${formatDistance(window.start)}, ${window.reserved ? "reserved" : window.unlikely ? "unlikely to run" : "estimated"}` : "unknown");
+
+export function describeWindow({ window }) {
+  if (!window?.start) return "unknown";
+  if (!window.reserved && Date.parse(window.start) < getServerTime() - MAX_ESTIMATE_AGE_MS) return "the estimate is out of date";
+  return `${formatDistance(window.start)}, ${window.reserved ? "reserved" : window.unlikely ? "unlikely to run" : "estimated"}`;
+}
+
+// A bare shortfall reads as the fleet's, so any other cause is named too.
+export function describeWait(reason = {}) {
+  const shortfall = formatShortfall(reason);
+  if (!shortfall) return reason.message;
+  return reason.code.startsWith("REASON_CODE_INSUFFICIENT_") ? shortfall : `${formatEnum(reason.code)}; ${shortfall}`;
+}
+
 export const needsApproval = (task) => task.state === "TASK_STATE_PENDING" && task.decision?.outcome === "OUTCOME_NEEDS_APPROVAL";
 
 export const isStarted = (task) => LIVE_STATES.includes(task.state) && task.state !== "TASK_STATE_PENDING";
 
-function getGrantedWatts({ reservation = [] }) {
-  return reservation.find(({ start, end }) => Date.parse(start) <= Date.now() && Date.now() < Date.parse(end))?.powerWatts ?? 0;
+function getGrantedWatts({ state, reservation = [] }) {
+  // A running job is within a segment, even if the estimate of the server's time is just before it.
+  const hasBegun = ({ start }) => state === "TASK_STATE_RUNNING" || Date.parse(start) <= getServerTime();
+  return reservation.find((segment) => hasBegun(segment) && getServerTime() < Date.parse(segment.end))?.powerWatts ?? 0;
 }
 
 export const isSlowed = (task) => task.state === "TASK_STATE_SUSPENDED" || (task.state === "TASK_STATE_RUNNING" && getGrantedWatts(task) < task.spec.powerWatts);
@@ -33,7 +49,7 @@ export function describeGrant(task) {
 
 export function describeResumption({ state, reservation = [] }) {
   if (state !== "TASK_STATE_SUSPENDED") return "";
-  return formatDistance(reservation.find(({ start, powerWatts }) => powerWatts && Date.parse(start) > Date.now())?.start) || "when a cell has the power";
+  return formatDistance(reservation.find(({ start, powerWatts }) => powerWatts && Date.parse(start) > getServerTime())?.start) || "when a cell has the power";
 }
 
 export function createApprovalButtons(task) {
@@ -57,7 +73,7 @@ function defineLists(viewer) {
     },
     backlog: {
       title: "Deferred backlog", emptyText: "No task is deferred.", filter: { states: LIVE_STATES, outcomes: ["OUTCOME_DEFERRED"] },
-      columns: { ...identity, ...request, Start: (task) => describeWindow(task.decision), "Waits for": (task) => formatShortfall(task.decision.reason) || task.decision.reason?.message },
+      columns: { ...identity, ...request, Start: (task) => describeWindow(task.decision), "Waits for": (task) => describeWait(task.decision.reason) },
     },
     approvals: {
       title: "Approval queue", emptyText: "No task needs approval.", filter: { states: ["TASK_STATE_PENDING"], outcomes: ["OUTCOME_NEEDS_APPROVAL"] },
