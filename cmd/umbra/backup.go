@@ -127,7 +127,7 @@ If a host is gone or has a new address, pass the same --servers on every server.
 				rows.addRow(fmt.Sprintf("Restored %s. Start this server.", formatCount(len(shards), "shard")))
 			}
 			if options.Name != "" {
-				rows.addRow("Earlier tokens are invalid until a server with surviving credentials starts. If there is none, run `umbra cluster rescue-token`, and create the others again.")
+				rows.addRow("Unless you copied a surviving directory.json, earlier tokens are invalid until a server with surviving credentials starts. If there is none, run `umbra cluster rescue-token`, and create the others again.")
 			}
 			if len(otherServers) > 0 {
 				rows.addRow(fmt.Sprintf("Some shards have no leader until you also restore and start %s.", strings.Join(otherServers, ", ")))

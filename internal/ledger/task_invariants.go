@@ -129,7 +129,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
-		if !wasStarted && !(s.PredatesRestore(task.Id) && IsNewCheckpoint(old, task)) {
+		if adoptsResult := s.PredatesRestore(task.Id) && IsNewCheckpoint(old, task); !wasStarted && !adoptsResult {
 			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
 		}
 	case IsFinished(task):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -155,4 +157,22 @@ func TestBackupFailsIfASealingKeyIsAddedMeanwhile(t *testing.T) {
 	err := backups.CreateBackup(nil, discardingBackupStream{ctx: context.WithValue(ctx, callerKey{}, &caller{claims: &auth.Claims{}})})
 
 	requireCode(t, codes.Aborted, err)
+}
+
+func TestRestoreIssuesLostCredentialsFromACopiedDirectory(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	file, config := c.createBackup(), c.nodes["s0"].config
+	rotated := c.nodes["s0"].server.loadView().Edit()
+	rotated.Authorities[0] = require.Value(directory.GenerateAuthority())
+	c.destroyServer("s0")
+	config.CredentialsDirectory = filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, errors.Join(os.Mkdir(config.CredentialsDirectory, 0o700), rotated.Save(config.CredentialsDirectory)))
+
+	_, _, err := RestoreBackup(t.Context(), config, file, RestoreOptions{Name: "s0"})
+
+	require.NoError(t, err)
+	if !require.Value(rotated.HasSigned(require.Value(pki.LoadCredentials(config.CredentialsDirectory)).Certificate())) {
+		t.Error("the certificate is not from the authority that replaced the backup's")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 
 // RestoreOptions describes what a restore changes besides the ledger.
 type RestoreOptions struct {
-	// Name, if set, is the server whose lost credentials are issued again from the backup's secrets.
+	// Name, if set, is the server whose lost credentials are issued again from the backup's
+	// secrets, or from another server's copy of the directory if its credentials directory has only that.
 	Name string
 	// Servers, if set, replaces the cluster's servers. Every server must be restored with the same list.
 	Servers []*directorypb.Server
@@ -74,13 +76,15 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 
 // readSurvivingCredentials returns the newest directory at hand, and the name and hosts of the server that is restored.
 func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lostName string) (known directory.Directory, name string, hosts []string, err error) {
-	known = file.Directory()
-	if lostName != "" {
-		return known, lostName, nil, durable.RequireEmpty(credentialsDirectory)
-	}
-	credentials, err := pki.LoadCredentials(credentialsDirectory)
-	if err != nil {
-		return known, "", nil, err
+	known, name = file.Directory(), lostName
+	if lostName == "" {
+		credentials, err := pki.LoadCredentials(credentialsDirectory)
+		if err != nil {
+			return known, "", nil, err
+		}
+		name, hosts = credentials.Identity().Name, pki.ListHosts(credentials.Certificate())
+	} else if entries, _ := os.ReadDir(credentialsDirectory); len(entries) != 1 || entries[0].Name() != directory.FileName {
+		return known, name, nil, durable.RequireEmpty(credentialsDirectory)
 	}
 	surviving, err := directory.Load(credentialsDirectory)
 	if err != nil {
@@ -92,7 +96,7 @@ func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lo
 	if surviving.Revision >= known.Revision {
 		known = surviving
 	}
-	return known, credentials.Identity().Name, pki.ListHosts(credentials.Certificate()), nil
+	return known, name, hosts, nil
 }
 
 // selectBootstrapServers returns the server that installs each shard of restored. Two
