@@ -76,6 +76,9 @@ func (c *Client) RemoveServer(ctx context.Context, name, successor string) error
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}
+	// The removal may have to wait for each node's next check, which takes up to a minute.
+	ctx, cancel := context.WithTimeout(ctx, time.Minute+c.retryTimeout)
+	defer cancel()
 	_, err := c.Cluster.RemoveServer(ctx, &umbrav1.RemoveServerRequest{Server: name})
 	return err
 }

@@ -15,8 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
-	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
-	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -45,27 +43,6 @@ func resolveArtifactKey(ctx context.Context, request artifactRequest) (*shardpb.
 	var checker convert.Checker
 	checker.CheckIdentifier("name", request.GetName())
 	return &shardpb.ArtifactKey{Tenant: tenant, Name: request.GetName()}, checker.Err()
-}
-
-// findArtifactShard returns the shard that stores an artifact. It cannot be the
-// hash's home shard, which may have no cells. So the cluster's first artifact
-// fixes, for good, the shards among which artifacts are hashed. Until then no
-// artifact exists, and shard 0 says so.
-func (s *dataRelay) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey, isCreating bool) (shard uint32, err error) {
-	if len(s.loadView().ArtifactShards) == 0 {
-		err = s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
-			if isCreating && len(edited.ArtifactShards) == 0 {
-				edited.ArtifactShards = directory.NewView(edited).StorageShards
-			}
-			return nil
-		})
-	}
-	if shards := s.loadView().ArtifactShards; len(shards) > 0 {
-		shard = shards[slot.Compute(key.Tenant, key.Name)%len(shards)]
-	} else if isCreating && err == nil {
-		err = status.Error(codes.ResourceExhausted, "the cluster has no platform yet")
-	}
-	return shard, err
 }
 
 func (s *dataRelay) findArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {

@@ -224,7 +224,7 @@ func (s *clusterService) RemoveServer(ctx context.Context, request *umbrav1.Remo
 		}
 		edited.Servers = slices.DeleteFunc(edited.Servers, func(server *directorypb.Server) bool { return server.Name == request.Server })
 		edited.RevokedNodes[node] = edited.Revision
-		return nil
+		return s.checkNodesKnowServers(ctx, edited)
 	})
 	return &umbrav1.RemoveServerResponse{}, err
 }

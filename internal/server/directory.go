@@ -46,6 +46,8 @@ type directoryCache struct {
 	currentView atomic.Pointer[directory.View]
 	// adoptionMutex orders the replacements of currentView and of the credentials.
 	adoptionMutex sync.Mutex
+	// saveErr, which adoptionMutex guards, is set while the copy on disk is older than currentView.
+	saveErr error
 }
 
 func (s *directoryCache) loadView() *directory.View { return s.currentView.Load() }
@@ -69,12 +71,21 @@ func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 		s.logger.Error("directory refused", "revision", offered.Revision, "error", err)
 		return
 	}
-	// A revocation takes effect even if the disk fails; a restart then fetches it again.
-	if err := adopted.Save(s.credentialsDirectory); err != nil {
-		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
+	// A revocation takes effect even if the disk fails.
+	if s.saveErr = adopted.Save(s.credentialsDirectory); s.saveErr != nil {
+		s.logger.Error("directory not saved", "revision", offered.Revision, "error", s.saveErr)
 	}
 	s.currentView.Store(directory.NewView(adopted))
 	s.peers.closeRemoved(s.loadView())
+}
+
+// retryDirectorySave saves a copy that the disk has refused, so that a restart takes no revocation back.
+func (s *directoryCache) retryDirectorySave(context.Context) {
+	s.adoptionMutex.Lock()
+	defer s.adoptionMutex.Unlock()
+	if s.saveErr != nil {
+		s.saveErr = s.loadView().Save(s.credentialsDirectory)
+	}
 }
 
 // readDirectory brings this server's copy up to date with shard 0, and returns

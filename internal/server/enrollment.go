@@ -68,7 +68,7 @@ func describeJoin(checker *convert.Checker, current directory.Directory, request
 	join := &auth.Join{
 		Identity: pki.Identity{Role: certificateRoles[request.Role], Name: request.Name, Cells: request.Cells},
 		Address:  request.Address, Hosts: request.Hosts,
-		ServerAddresses: current.ListServerAddresses(), AuthoritiesPEM: current.JoinAuthoritiesPEM(),
+		ServerAddresses: current.ListServerAddresses(), AuthoritiesPEM: current.JoinAuthoritiesPEM(), Revision: current.Revision,
 	}
 	if join.Identity.Role == pki.RoleAgent && len(request.Cells) == 0 {
 		join.Identity.Cells = []string{request.Name}
@@ -137,8 +137,10 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if _, err := pki.ParsePublicKey(request.PublicKey); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
 	}
+	var isRepeated bool
 	err := s.shards.UpdateSetting(ctx, 0, origin.newAuditRecord(join.Identity.String()), joinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
-		if string(value) != unusedJoinToken && !bytes.Equal(value, request.PublicKey) {
+		isRepeated = string(value) != unusedJoinToken
+		if isRepeated && !bytes.Equal(value, request.PublicKey) {
 			return nil, status.Errorf(codes.FailedPrecondition, "join token %s was already used", origin.claims.ID)
 		}
 		return request.PublicKey, nil
@@ -148,6 +150,9 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	}
 	if join.Identity.Role == pki.RoleServer {
 		_, err = s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
+			if err := checkJoinToken(edited, origin.claims, isRepeated); err != nil {
+				return err
+			}
 			if err := admitServer(edited, join.Identity.Name, join.Address); err != nil {
 				return status.Error(codes.FailedPrecondition, err.Error())
 			}
@@ -162,12 +167,29 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 		return nil, err
 	}
 	current := s.loadView()
+	if err := checkJoinToken(current.Directory, origin.claims, isRepeated); err != nil {
+		return nil, err
+	}
+	if join.Identity.Role != pki.RoleAgent {
+		if err := s.recordEnrollment(ctx, join.Identity, current.Revision); err != nil {
+			return nil, err
+		}
+	}
 	enrollment := newGrant(current)
 	if join.Identity.Role == pki.RoleServer {
 		enrollment.Directory = current.Directory.Directory
 	}
 	enrollment.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
 	return enrollment, err
+}
+
+// checkJoinToken fails if the token's node was revoked after the token was created.
+// A token without a revision may be the one that readmits the node, so its first use passes.
+func checkJoinToken(current directory.Directory, claims *auth.Claims, isRepeated bool) error {
+	if join := claims.Join; current.RevokedNodes[join.Identity.String()] > join.Revision && (join.Revision != 0 || isRepeated) {
+		return status.Errorf(codes.Unauthenticated, "join token %s precedes the revocation of %s; create another one", claims.ID, join.Identity)
+	}
+	return nil
 }
 
 func newGrant(current *directory.View) *enrollpb.Enrollment {
@@ -193,6 +215,12 @@ func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewReques
 	isSigned, err := current.HasSigned(certificate)
 	if err != nil {
 		return nil, err
+	}
+	if origin.role == roleHardware {
+		// The node may have joined under an earlier release, or have its credentials from `cluster init`.
+		if err := s.recordEnrollment(ctx, *origin.node, origin.node.Generation); err != nil {
+			return nil, err
+		}
 	}
 	enrollment := newGrant(current)
 	s.renewals.record(*origin.node, current, isSigned && request.AuthoritiesPem == enrollment.AuthoritiesPem)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -83,8 +85,45 @@ func (s *dataRelay) newTransport() *checkpoint.Transport {
 		if err != nil {
 			return nil, err
 		}
-		return peer.Handshake(ctx, raw, s.credentials, "", cell.Name)
+		return s.authenticateCell(ctx, raw, cell.Name)
 	}})
+}
+
+func (s *directoryCache) authenticateCell(ctx context.Context, raw net.Conn, cell string) (net.Conn, error) {
+	connection, err := peer.Handshake(ctx, raw, s.credentials, "", cell)
+	if err != nil {
+		return nil, err
+	}
+	return &revocableConn{connection, pki.GetWatchedIdentity(connection), s}, nil
+}
+
+// revocableConn passes no data once the directory has revoked its peer. A server's own bundle has no revocations.
+type revocableConn struct {
+	net.Conn
+	peer  pki.Identity
+	cache *directoryCache
+}
+
+func (c *revocableConn) checkPeer() error {
+	if c.cache.loadView().IsRevoked(c.peer) {
+		return fmt.Errorf("the certificate of %s is revoked", c.peer)
+	}
+	return nil
+}
+
+func (c *revocableConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if err := c.checkPeer(); err != nil {
+		return 0, err
+	}
+	return byteCount, err
+}
+
+func (c *revocableConn) Write(data []byte) (int, error) {
+	if err := c.checkPeer(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
 }
 
 // openResult connects to a holder of the acknowledged result tree of the object

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -14,7 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
-	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // renewalLog remembers each node's last renewal check. It is not stored: a
@@ -86,6 +84,10 @@ func (s *clusterService) RotateAuthority(ctx context.Context, request *umbrav1.R
 	}
 	current, err := s.updateDirectory(ctx, newOperatorAudit(ctx, step.String()), func(edited directory.Directory) error {
 		completed := findRotationStep(edited)
+		if step == umbrav1.RotationStep_ROTATION_STEP_TRUST && completed != umbrav1.RotationStep_ROTATION_STEP_UNSPECIFIED {
+			return status.Errorf(codes.FailedPrecondition, "a rotation has already begun, and no new authority was generated; its next step is %s, "+
+				"and `umbra cluster status --json` has its authorities; if those are exposed, finish it and begin another", completed+1)
+		}
 		if completed == step%umbrav1.RotationStep_ROTATION_STEP_FINISH {
 			return nil
 		}
@@ -120,39 +122,16 @@ func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) er
 	return nil
 }
 
-// checkNodesAreCurrent fails unless every server, every cell that has had an
-// agent, and every other node seen so far has followed the last change of authorities.
+// checkNodesAreCurrent fails unless every server, every cell that has had an agent,
+// and every hardware node that is not revoked has followed the last change of authorities.
 func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
-	isCurrent := map[string]bool{}
+	nodes, err := s.collectNodes(ctx, current)
+	if err != nil {
+		return err
+	}
+	required := slices.Concat(slices.Collect(maps.Keys(nodes.isCellConnected)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)))
 	for _, server := range current.Servers {
-		isCurrent[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = false
+		required = append(required, pki.Identity{Role: pki.RoleServer, Name: server.Name}.String())
 	}
-	for shard := range current.CountReadyShards() {
-		if err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
-			for _, cell := range page.Cells {
-				if cell.Record.Agent != nil {
-					isCurrent["cell/"+cell.Record.Name] = false
-				}
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	for _, renewal := range s.collectRenewals(ctx) {
-		hasFollowed := renewal.CurrentAtRevision >= current.AuthorityRevision
-		if _, isRevoked := current.RevokedNodes[renewal.Node]; len(renewal.Cells) == 0 && (hasFollowed || !isRevoked) {
-			isCurrent[renewal.Node] = isCurrent[renewal.Node] || hasFollowed
-		}
-		for _, cell := range renewal.Cells {
-			if hasFollowed {
-				isCurrent["cell/"+cell] = true
-			}
-		}
-	}
-	maps.DeleteFunc(isCurrent, func(_ string, hasFollowed bool) bool { return hasFollowed })
-	if lagging := slices.Sorted(maps.Keys(isCurrent)); len(lagging) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "%d nodes have not completed the previous step, among them %s; nodes check once a minute",
-			len(lagging), strings.Join(lagging[:min(len(lagging), 5)], ", "))
-	}
-	return nil
+	return nodes.requireRevision(required, current.AuthorityRevision, codes.FailedPrecondition, "completed the previous step")
 }

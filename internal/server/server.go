@@ -129,6 +129,7 @@ func Start(config Config) (*Server, error) {
 		Credentials:        s.credentials,
 		UnaryInterceptor:   s.interceptUnary,
 		StreamInterceptor:  s.interceptStream,
+		CheckDecodedCall:   func(ctx context.Context) error { return s.checkValidity(getCaller(ctx)) },
 		StalledResponseAge: s.config.StalledResponseAge,
 		FramedMethod:       agentpb.AgentService_OpenSession_FullMethodName,
 		IsRawOnly:          s.isLoading.Load,
@@ -158,6 +159,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(balance.RoundInterval, (&loadBalancer{directoryCache: s.directoryCache, isLeader: s.leadsFirstShard}).balanceShards)
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
+	s.startLoop(directoryRefreshInterval, s.retryDirectorySave)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)

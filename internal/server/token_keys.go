@@ -19,9 +19,11 @@ func (s *tokenService) RotateTokenKey(ctx context.Context, request *umbrav1.Rota
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Step.String()), func(edited directory.Directory) error {
 		isRotating := len(edited.RetiringTokenKey) > 0
 		switch {
-		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && !isRotating:
+		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && isRotating:
+			return status.Error(codes.FailedPrecondition, "a rotation has already begun, and no new key was generated; to replace the key that signs now, finish that rotation and begin another")
+		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN:
 			edited.ReplaceTokenKey()
-		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH && isRotating:
+		case isRotating:
 			return s.retireTokenKey(ctx, edited, request.Force)
 		}
 		return nil

@@ -51,7 +51,7 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	require.Value(watch.Recv())
 	leakedSeed := c.nodes["s0"].server.loadView().TokenKeySeed
 
-	requireCode(t, codes.OK, errors.Join(rotate(c.operator, begin, false), rotate(c.operator, begin, false)))
+	requireCode(t, codes.OK, rotate(c.operator, begin, false))
 	newOperator := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_OPERATOR})
 	if info := require.Value(oldTenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info; !info.Retiring {
 		t.Errorf("token = %v, expected it to be retiring", info)

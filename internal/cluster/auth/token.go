@@ -57,6 +57,8 @@ type Join struct {
 	Hosts           []string `json:"hosts,omitempty"`
 	ServerAddresses []string `json:"servers"`
 	AuthoritiesPEM  string   `json:"authorities"`
+	// Revision is that of the directory when the token was created. It is 0 in a token of an earlier release.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // NewClaims returns the claims of a new token. A zero lifetime never expires.

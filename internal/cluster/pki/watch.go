@@ -58,6 +58,11 @@ func (c *Credentials) WatchConnection(connection net.Conn, state tls.ConnectionS
 	return watchedConn{connection, c.WatchPeer(state, connection)}
 }
 
+// GetWatchedIdentity returns the identity of the peer of connection, which must be a result of WatchConnection.
+func GetWatchedIdentity(connection net.Conn) Identity {
+	return readIdentity(connection.(watchedConn).watch.state.PeerCertificates[0])
+}
+
 type watchedConn struct {
 	net.Conn
 	watch *PeerWatch

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +24,8 @@ const (
 	MaxShareBytes = 8 * MaxRequestBytes
 	// CallOverheadBytes covers a call's goroutine and stream.
 	CallOverheadBytes = 16 << 10
+	// maxGzipRatio is the limit of DEFLATE, in which two bits encode at most 258 bytes.
+	maxGzipRatio = 1032
 )
 
 var errOverBudget = status.Errorf(codes.ResourceExhausted,
@@ -106,6 +109,12 @@ func (m *CallMeter) addBytes(byteCount int64) (excessBytes int64) {
 	return excessBytes
 }
 
+func (m *CallMeter) getHeldBytes() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.heldBytes
+}
+
 // checkBudget fails if the call has exceeded its budget. Otherwise interrupt, which may be nil, runs when it does.
 func (m *CallMeter) checkBudget(interrupt func()) error {
 	m.mutex.Lock()
@@ -137,14 +146,21 @@ func meterRequests(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		meter := &CallMeter{connection: request.Context().Value(http.LocalAddrContextKey).(trackedAddr).connection}
 		request = request.WithContext(context.WithValue(request.Context(), meterKey{}, meter))
-		request.Body = meteredBody{request.Body, meter}
+		request.Body = meteredBody{request.Body, meter, isCompressed(request.Header)}
 		handler.ServeHTTP(response, request)
+	})
+}
+
+func isCompressed(header http.Header) bool {
+	return slices.ContainsFunc([]string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"}, func(name string) bool {
+		return header.Get(name) != "" && header.Get(name) != "identity"
 	})
 }
 
 type meteredBody struct {
 	io.ReadCloser
-	meter *CallMeter
+	meter        *CallMeter
+	isCompressed bool
 }
 
 func (b meteredBody) Read(buffer []byte) (int, error) {
@@ -153,5 +169,12 @@ func (b meteredBody) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := b.ReadCloser.Read(buffer)
 	b.meter.addBytes(int64(byteCount))
+	if b.isCompressed {
+		// Connect decompresses a whole message before the codec sees it, so its largest possible size is charged first.
+		b.meter.addBytes(min(int64(byteCount)*maxGzipRatio, max(0, MaxRequestBytes-b.meter.getHeldBytes())))
+		if err := b.meter.checkBudget(nil); err != nil {
+			return 0, convertError(err)
+		}
+	}
 	return byteCount, err
 }

@@ -51,6 +51,22 @@ func interceptBeforeDecoding(description grpc.ServiceDesc, interceptor grpc.Unar
 	return &description
 }
 
+// checkAfterDecoding returns description with unary handlers that fail if check fails once their request has arrived.
+func checkAfterDecoding(description grpc.ServiceDesc, check func(context.Context) error) *grpc.ServiceDesc {
+	description.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		description.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(implementation, ctx, func(message any) error {
+				if err := decode(message); err != nil {
+					return err
+				}
+				return check(ctx)
+			}, nil)
+		}
+	}
+	return &description
+}
+
 // decodeTarget carries a decoding error past grpc-go, which would answer it with codes.Internal.
 type decodeTarget struct {
 	message   any
@@ -153,6 +169,10 @@ func (c boundedConnectCodec) UnmarshalRead(ctx context.Context, source io.Reader
 	data, err := io.ReadAll(source)
 	if err != nil {
 		return err
+	}
+	if meter := getCallMeter(ctx); meter != nil {
+		// The message's size replaces the bound that meteredBody has charged.
+		meter.addBytes(int64(len(data)) - meter.getHeldBytes())
 	}
 	if needsCount(len(data), message) && c.countFields(data, message) > maxRequestFields {
 		return errTooManyFields

@@ -61,6 +61,8 @@ type Config struct {
 	// request is decoded, so its request is nil.
 	UnaryInterceptor  grpc.UnaryServerInterceptor
 	StreamInterceptor grpc.StreamServerInterceptor
+	// CheckDecodedCall, if set, runs between the decoding of a unary request and its handler. A client decides how long after UnaryInterceptor that is.
+	CheckDecodedCall func(context.Context) error
 	// ServeRaw serves and closes a RawProtocol connection.
 	ServeRaw func(*tls.Conn)
 	// IsRawOnly, if set, reports whether every other connection is closed before its handshake.
@@ -152,6 +154,9 @@ func (g *Gateway) admitRequest(response http.ResponseWriter, request *http.Reque
 
 // RegisterService serves implementation as gRPC and as Connect.
 func (g *Gateway) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	if g.config.CheckDecodedCall != nil {
+		description = checkAfterDecoding(*description, g.config.CheckDecodedCall)
+	}
 	description = interceptBeforeDecoding(*description, g.config.UnaryInterceptor)
 	g.clientServer.RegisterService(decodeIntoTargets(*description), implementation)
 	g.nodeServer.RegisterService(description, implementation)

@@ -81,7 +81,8 @@ func OpenEnvironment(v *directory.View, tenant, requestID string, spec *ledgerpb
 }
 
 // matchDecryptedTask handles a submission whose spec shard found to differ from the task's. The
-// two may differ only in their encryption, if the task precedes the upgrade or the newest key.
+// two may differ only in their encryption, if the task precedes the upgrade or the newest key,
+// or in fields that a leader of release 0.1.0 does not know.
 func (r *Router) matchDecryptedTask(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
 	result, err := r.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}})
 	if err != nil {

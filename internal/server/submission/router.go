@@ -183,7 +183,7 @@ func (r *Router) recordResult(ctx context.Context, shard uint32, entry *Entry, r
 	entry.Task, entry.Err = result.Task, shardclient.ConvertRefusal(result)
 	if result.Refusal == ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS {
 		entry.Task, entry.Err = r.resolveConflict(ctx, shard, entry.Command, entry.Err)
-		if status.Code(entry.Err) == codes.AlreadyExists && len(entry.Command.Spec.Exec.GetEnv()) > 0 {
+		if status.Code(entry.Err) == codes.AlreadyExists {
 			entry.Task, entry.Err = r.matchDecryptedTask(ctx, shard, entry.Command, entry.Err)
 		}
 	}
