@@ -141,7 +141,7 @@ func TestTilerGivesIdenticalResultsAfterMovesAndCellLoss(t *testing.T) {
 func TestSQLiteGivesIdenticalResultsAfterMovesAndCellLoss(t *testing.T) {
 	t.Parallel()
 	if _, err := os.Stat("/usr/bin/sqlite3"); err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	cluster := startCluster(t)
 	cluster.runTenantCommand("artifact", "upload", "sqlite/step.sql")

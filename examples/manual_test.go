@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
@@ -54,7 +55,7 @@ func TestTutorialsAndExamplesRunTwiceInARow(t *testing.T) {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			if _, err := os.Stat("/usr/bin/" + program); err != nil {
-				t.Skip(err)
+				sandboxtest.SkipIfUnavailable(t, err)
 			}
 			cluster, directory := startCluster(t), t.TempDir()
 			script, expectedLines := loadPage(t, filepath.Join(root, page), directory)

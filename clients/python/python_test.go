@@ -2,17 +2,19 @@
 package python_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 func TestPythonClient(t *testing.T) {
 	if err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run(); err != nil {
-		t.Skipf("python3 3.11 or later is not on PATH: %v", err)
+		sandboxtest.SkipIfUnavailable(t, fmt.Errorf("python3 3.11 or later is not on PATH: %w", err))
 	}
 	cluster := clustertest.Start(t, devcluster.NewShape(2, 2))
 	command := exec.CommandContext(t.Context(), "python3", "-B", "-m", "unittest", "discover", "--verbose", "--start-directory", "tests")

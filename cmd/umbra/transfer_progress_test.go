@@ -11,12 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func openPseudoterminal(t *testing.T) (controller, terminal *os.File) {
 	controller, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	t.Cleanup(func() { controller.Close() })
 	number, err := unix.IoctlGetInt(int(controller.Fd()), unix.TIOCGPTN)

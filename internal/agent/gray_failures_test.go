@@ -17,6 +17,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
@@ -32,7 +33,7 @@ type faultyCluster struct {
 func startFaultyCluster(t *testing.T, shape devcluster.Shape) faultyCluster {
 	t.Parallel()
 	if _, err := exec.New(exec.Config{}); err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	return faultyCluster{clustertest.Start(t, shape), t}
 }

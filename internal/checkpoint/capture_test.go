@@ -18,6 +18,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
@@ -173,7 +174,7 @@ func TestCaptureStoresOnlyChangedChunks(t *testing.T) {
 // captureIntoCache captures source once its file is old enough to be cached.
 func captureIntoCache(t *testing.T, store *Store, source *Source) {
 	if isReliable, _ := source.hasReliableChangeTimes(); !isReliable {
-		t.Skip("the temporary directory's file system disables the cache")
+		sandboxtest.SkipIfUnavailable(t, errors.New("the temporary directory's file system disables the cache"))
 	}
 	source.racyWindow, source.maxUncachedFileCount = 20*time.Millisecond, 0
 	time.Sleep(2 * source.racyWindow)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func withStallTimeout(timeout time.Duration) func(*TransportConfig) {
@@ -73,7 +75,7 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 		"full disk": {func(t *testing.T) *testCell {
 			directory := t.TempDir()
 			if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=256k"); err != nil {
-				t.Skipf("cannot mount a small file system: %v", err)
+				sandboxtest.SkipIfUnavailable(t, fmt.Errorf("cannot mount a small file system: %w", err))
 			}
 			t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, 0)) })
 			return startCell(t, "faulty", nil, func(config *TransportConfig) { config.Store = NewStore(directory) })

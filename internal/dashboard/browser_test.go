@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "save screenshots of the dashboard in this directory")
@@ -25,7 +27,7 @@ func startBrowser(t *testing.T) *browser {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	// The only pages are those of the test's own servers, whose authority the browser does not know.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors, chromedp.DisableGPU,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func (c testCaller) readMetrics(ctx context.Context) string {
@@ -49,7 +50,7 @@ func TestAlertRulesPassTheirUnitTests(t *testing.T) {
 	t.Parallel()
 	path, err := exec.LookPath("promtool")
 	if err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	if output, err := exec.CommandContext(t.Context(), path, "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("promtool: %v\n%s", err, output)

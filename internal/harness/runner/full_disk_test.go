@@ -3,6 +3,7 @@ package runner
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
@@ -61,7 +63,7 @@ func repeatInMountNamespace(t *testing.T) {
 	}
 	output, err := command.CombinedOutput()
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.ENOSPC) {
-		t.Skipf("the kernel allows no user namespace: %v", err)
+		sandboxtest.SkipIfUnavailable(t, fmt.Errorf("the kernel allows no user namespace: %w", err))
 	}
 	if t.Log("\n" + strings.ReplaceAll(string(output), "--- ", "")); err != nil {
 		t.Errorf("the test failed in its namespace: %v", err)

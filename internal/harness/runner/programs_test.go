@@ -207,7 +207,7 @@ func (r programRun) compareWithUndisturbedRun(t *testing.T) {
 	_, sandboxErr := exec.New(exec.Config{})
 	sandboxtest.SkipIfUnavailable(t, sandboxErr)
 	if _, err := os.Stat(pythonPath); err != nil {
-		t.Skip(err)
+		sandboxtest.SkipIfUnavailable(t, err)
 	}
 	acquireSlot(t, getFaultRunSlots())
 	var undisturbed, disturbed map[string][]*programResult
