@@ -153,7 +153,9 @@ type InputSource struct {
 	// The cells with a verified copy, nearest first.
 	Replicas []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Set if an agent of 0.1.0 holds a copy, which it serves only to servers.
-	Relay         *ReadInputRequest `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay *ReadInputRequest `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	// As relay, for the outputs of a task. An earlier agent would take a relay of those for an empty directory.
+	OutputRelay   *ReadInputRequest `protobuf:"bytes,20,opt,name=output_relay,json=outputRelay,proto3" json:"output_relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *InputSource) GetRelay() *ReadInputRequest {
 	return nil
 }
 
+func (x *InputSource) GetOutputRelay() *ReadInputRequest {
+	if x != nil {
+		return x.OutputRelay
+	}
+	return nil
+}
+
 type InputHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -310,8 +319,10 @@ type ReadInputRequest struct {
 	Cell string            `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Task *ledgerpb.TaskKey `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
 	// An index in Spec.inputs.
-	InputIndex    uint32 `protobuf:"varint,3,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
-	Offset        int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	InputIndex uint32 `protobuf:"varint,3,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
+	Offset     int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// For the outputs of a task, the file to read. Empty lists the files.
+	Path          []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,9 +385,17 @@ func (x *ReadInputRequest) GetOffset() int64 {
 	return 0
 }
 
+func (x *ReadInputRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type ReadInputResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A part of the content, or in a list the path of one file.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,7 +449,7 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\rR\n" +
 	"firstIndex\"J\n" +
 	"\x14LocateInputsResponse\x122\n" +
-	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\xc6\x02\n" +
+	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\x88\x03\n" +
 	"\vInputSource\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -441,16 +460,18 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\x06sha256\x18\x06 \x01(\tR\x06sha256\x120\n" +
 	"\x06caches\x18\a \x03(\v2\x18.umbra.agent.InputHolderR\x06caches\x124\n" +
 	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicas\x123\n" +
-	"\x05relay\x18\t \x01(\v2\x1d.umbra.agent.ReadInputRequestR\x05relay\";\n" +
+	"\x05relay\x18\t \x01(\v2\x1d.umbra.agent.ReadInputRequestR\x05relay\x12@\n" +
+	"\foutput_relay\x18\x14 \x01(\v2\x1d.umbra.agent.ReadInputRequestR\voutputRelay\";\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8a\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9e\x01\n" +
 	"\x10ReadInputRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x04task\x18\x02 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
 	"\vinput_index\x18\x03 \x01(\rR\n" +
 	"inputIndex\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\"'\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\"'\n" +
 	"\x11ReadInputResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x01\n" +
 	"\fInputService\x12S\n" +
@@ -485,16 +506,17 @@ var file_agent_agentpb_input_proto_depIdxs = []int32{
 	3, // 2: umbra.agent.InputSource.caches:type_name -> umbra.agent.InputHolder
 	3, // 3: umbra.agent.InputSource.replicas:type_name -> umbra.agent.InputHolder
 	4, // 4: umbra.agent.InputSource.relay:type_name -> umbra.agent.ReadInputRequest
-	6, // 5: umbra.agent.ReadInputRequest.task:type_name -> umbra.ledger.TaskKey
-	0, // 6: umbra.agent.InputService.LocateInputs:input_type -> umbra.agent.LocateInputsRequest
-	4, // 7: umbra.agent.InputService.ReadInput:input_type -> umbra.agent.ReadInputRequest
-	1, // 8: umbra.agent.InputService.LocateInputs:output_type -> umbra.agent.LocateInputsResponse
-	5, // 9: umbra.agent.InputService.ReadInput:output_type -> umbra.agent.ReadInputResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 5: umbra.agent.InputSource.output_relay:type_name -> umbra.agent.ReadInputRequest
+	6, // 6: umbra.agent.ReadInputRequest.task:type_name -> umbra.ledger.TaskKey
+	0, // 7: umbra.agent.InputService.LocateInputs:input_type -> umbra.agent.LocateInputsRequest
+	4, // 8: umbra.agent.InputService.ReadInput:input_type -> umbra.agent.ReadInputRequest
+	1, // 9: umbra.agent.InputService.LocateInputs:output_type -> umbra.agent.LocateInputsResponse
+	5, // 10: umbra.agent.InputService.ReadInput:output_type -> umbra.agent.ReadInputResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_input_proto_init() }

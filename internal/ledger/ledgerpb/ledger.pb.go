@@ -3469,8 +3469,10 @@ type Telemetry struct {
 	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The publisher from which the cell was first taken over, and which may take it back at any time.
+	DisplacedPublisher string `protobuf:"bytes,52,opt,name=displaced_publisher,json=displacedPublisher,proto3" json:"displaced_publisher,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -3620,6 +3622,13 @@ func (x *Telemetry) GetHandoverCount() uint64 {
 		return x.HandoverCount
 	}
 	return 0
+}
+
+func (x *Telemetry) GetDisplacedPublisher() string {
+	if x != nil {
+		return x.DisplacedPublisher
+	}
+	return ""
 }
 
 // LimitStep holds from start until the next step.
@@ -4481,7 +4490,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xeb\x04\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\x9c\x05\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4507,7 +4516,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
 	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
 	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
-	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\"K\n" +
+	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x12/\n" +
+	"\x13displaced_publisher\x184 \x01(\tR\x12displacedPublisher\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
