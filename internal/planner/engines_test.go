@@ -76,3 +76,24 @@ func TestAnyEngineMayTryAnImageThatNoCellIsKnownToRestore(t *testing.T) {
 
 	expectEqual(t, "target", s.tasks["job"].Move.GetTarget(), "p0-c3")
 }
+
+func TestJobWithoutPowerOrAnImageWaitsForHalfOfItsSlack(t *testing.T) {
+	s := newTestShard(t, 3, 2)
+	s.submit("job", 1500, 2*minute, 10*minute, asCrashSafeProgram, onCell("p0-c0"))
+	s.advance(minute)
+	s.publish("p0-c0", 200)
+	cutTime := s.now
+
+	for ; s.tasks["job"].MoveCount == 0 && s.now < cutTime+10*minute; s.advance(second) {
+		if task := s.tasks["job"]; task.Move != nil {
+			command := s.newHandoffCommand(task)
+			final := command.GetReport().GetCheckpoint().Checkpoint
+			final.WorkDone, final.Content.Image = 0, &pb.Image{Failure: "the cause"}
+			s.execute(command)
+		}
+	}
+
+	expectEqual(t, "minutes before the move, of 7 of slack", (s.now-cutTime)/minute, 3)
+	s.advance(3 * minute)
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,15 +55,31 @@ check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_S
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startProgram(t, blockingPrelude+source, 1<<30, 1<<20)
-			require.WaitUntil(t, "the call blocks", func() bool { return strings.Contains(p.readOutput(), "blocked") || p.HasFailed() })
-			for range 3 {
-				p.pauseAndResume()
-			}
-			require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
-			p.requireSuccess()
+			pauseBlockedProgram(t, source).requireSuccess()
 		})
 	}
+}
+
+func TestPauseDoesNotEndAWaitWithATimeout(t *testing.T) {
+	p := pauseBlockedProgram(t, `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
+check_call(lambda: print("result", libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000)), None, lambda: os.write(writer, b"x"))`)
+	p.requireSuccess()
+	var violation error
+	if output := p.readOutput(); !strings.Contains(output, "result 1") {
+		violation = fmt.Errorf("output = %q, expected one event", output)
+	}
+	require.ExpectedFailure(t, "pause-ends-timed-waits", violation)
+}
+
+// pauseBlockedProgram starts a program that uses check_call, pauses it while its call blocks, and lets it continue.
+func pauseBlockedProgram(t *testing.T, source string) testProgram {
+	p := startProgram(t, blockingPrelude+source, 1<<30, 1<<20)
+	require.WaitUntil(t, "the call blocks", func() bool { return strings.Contains(p.readOutput(), "blocked") || p.HasFailed() })
+	for range 3 {
+		p.pauseAndResume()
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
+	return p
 }
 
 // pauseAndResume leaves the job time to run afterwards. The supervisor may merge a pause into one that directly precedes it.

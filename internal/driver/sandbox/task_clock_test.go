@@ -1,9 +1,12 @@
 package sandbox
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestCPUTimeIncludesChildrenThatNobodyReaps(t *testing.T) {
@@ -12,9 +15,19 @@ func TestCPUTimeIncludesChildrenThatNobodyReaps(t *testing.T) {
 		t.Skip("the sandbox does not require this of its host: ", err)
 	}
 	clock.file.Close()
+	require.NoError(t, checkUnreapedChildTime(t, "signal.signal(signal.SIGCHLD, signal.SIG_IGN)"))
+}
+
+func TestCPUTimeIncludesChildrenOfAParentWithNoChildWait(t *testing.T) {
+	// In the C library's struct sigaction, the flags follow a handler and a mask of 128 bytes. SA_NOCLDWAIT is 2.
+	require.ExpectedFailure(t, "unreaped-children-unmetered", checkUnreapedChildTime(t, `assert libc.sigaction(signal.SIGCHLD, bytes(136) + b"\2" + bytes(15), None) == 0`))
+}
+
+// checkUnreapedChildTime compares the metered CPU time with that of the children of a program that begins with setup.
+func checkUnreapedChildTime(t *testing.T, setup string) error {
 	p := startProgram(t, `
 import signal
-signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+`+setup+`
 reader, writer = os.pipe()
 total, started_at = 0, time.monotonic()
 while total < 1e9 or time.monotonic() < started_at + 3:
@@ -27,6 +40,7 @@ print(total)`, 1<<30, 1<<20)
 	p.requireSuccess()
 	usage, _ := p.GetUsage()
 	if childTime := time.Duration(parseInteger(strings.TrimSpace(p.readOutput()))); usage.CPUTime < childTime*9/10 {
-		t.Errorf("CPU time = %v, expected at least that of the children, %v", usage.CPUTime, childTime)
+		return fmt.Errorf("CPU time = %v, expected at least that of the children, %v", usage.CPUTime, childTime)
 	}
+	return nil
 }
