@@ -3,6 +3,8 @@ package client
 import (
 	"archive/tar"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -10,14 +12,42 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 // MaxUploadPartBytes bounds UploadArtifactRequest.Data.
 const MaxUploadPartBytes = 2 << 20
+
+const (
+	minUploadPartBytes = 32 << 10
+	// uploadPartDuration is well below the keepalive's timeout, whose ping waits behind the part.
+	uploadPartDuration = 2 * time.Second
+)
+
+// computePartBytes returns the size of the part that follows one of sentBytes, which took elapsed.
+func computePartBytes(sentBytes int, elapsed time.Duration) int64 {
+	growth := min(4, uploadPartDuration.Seconds()/elapsed.Seconds())
+	return min(max(minUploadPartBytes, int64(float64(sentBytes)*growth)), MaxUploadPartBytes)
+}
+
+// contextWriter fails once ctx has ended, so that local work can be interrupted.
+type contextWriter struct {
+	ctx    context.Context
+	writer io.Writer
+}
+
+func (w contextWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, status.FromContextError(err).Err()
+	}
+	return w.writer.Write(data)
+}
 
 // ProgressFunc is told how many bytes of a transfer are done. It may be nil.
 type ProgressFunc func(doneBytes, totalBytes int64)
@@ -43,7 +73,7 @@ func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree 
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	archive := tar.NewWriter(file)
+	archive := tar.NewWriter(contextWriter{ctx, file})
 	if err := errors.Join(archive.AddFS(tree), archive.Close()); err != nil {
 		return nil, fmt.Errorf("archive the directory: %w", err)
 	}
@@ -61,10 +91,11 @@ func (c *Client) UploadArchive(ctx context.Context, tenant, name string, content
 
 func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifactRequest, content io.ReaderAt, onProgress ProgressFunc) (_ *umbrav1.Artifact, err error) {
 	sizeBytes := create.SizeBytes
-	create.Sha256, err = computeSHA256(io.NewSectionReader(content, 0, sizeBytes))
-	if err != nil {
+	hasher := sha256.New()
+	if _, err := io.Copy(contextWriter{ctx, hasher}, io.NewSectionReader(content, 0, sizeBytes)); err != nil {
 		return nil, err
 	}
+	create.Sha256 = hex.EncodeToString(hasher.Sum(nil))
 	created, err := umbrav1.NewArtifactServiceClient(c).CreateArtifact(ctx, create)
 	if err != nil {
 		return nil, err
@@ -73,15 +104,22 @@ func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifa
 	request := &umbrav1.UploadArtifactRequest{Tenant: create.Tenant, Name: create.Name}
 	part := make([]byte, min(sizeBytes, MaxUploadPartBytes))
 	err = c.resumeTransfer(ctx, func(server grpc.ClientConnInterface, reportProgress func()) error {
+		// The previous attempt may have failed because the link became too slow for its part.
+		request.Data = request.Data[:min(len(request.Data), minUploadPartBytes)]
 		for !artifact.Complete {
+			startTime := time.Now()
 			response, err := umbrav1.NewArtifactServiceClient(server).UploadArtifact(ctx, request, c.token)
 			if err != nil {
 				return err
 			}
+			if stored := response.Artifact; stored.GetSha256() != create.Sha256 || stored.GetIsDirectory() != create.IsDirectory {
+				return status.Errorf(codes.AlreadyExists, "artifact %q was replaced by other content during its upload", create.Name)
+			}
 			reportProgress()
+			partBytes := computePartBytes(len(request.Data), time.Since(startTime))
 			onProgress.report(response.NextOffset, sizeBytes)
 			artifact, request.Offset = response.Artifact, response.NextOffset
-			request.Data = part[:max(0, min(int64(len(part)), sizeBytes-request.Offset))]
+			request.Data = part[:max(0, min(int64(len(part)), partBytes, sizeBytes-request.Offset))]
 			if _, err := io.ReadFull(io.NewSectionReader(content, request.Offset, sizeBytes), request.Data); err != nil {
 				return fmt.Errorf("read content at offset %d: %w", request.Offset, err)
 			}
@@ -96,7 +134,12 @@ func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifa
 
 // DownloadArtifact writes an artifact to path, which appears only once it
 // matches its digest. It continues an earlier download, and may overlap another.
+// It replaces nothing but a regular file.
 func (c *Client) DownloadArtifact(ctx context.Context, tenant, name, path string, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
+	_, fileName := filepath.Split(path)
+	if existing, err := os.Lstat(path); fileName == "" || err == nil && !existing.Mode().IsRegular() {
+		return nil, status.Errorf(codes.InvalidArgument, "the destination %q is not a regular file", path)
+	}
 	found, err := umbrav1.NewArtifactServiceClient(c).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Tenant: tenant, Name: name})
 	if err != nil {
 		return nil, err

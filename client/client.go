@@ -33,7 +33,7 @@ type Options struct {
 	// Token defaults to Config.SelectToken("").
 	Token string
 	// RetryTimeout bounds a call whose context has no deadline, and the time
-	// for which a watch tries to reconnect.
+	// for which such a watch or transfer tries to reconnect.
 	RetryTimeout time.Duration
 	// TLS replaces the configuration that Config.CAFile implies.
 	TLS *tls.Config

@@ -93,6 +93,12 @@ func (c *Client) applyRetryTimeout(ctx context.Context) (context.Context, contex
 	return context.WithTimeout(ctx, c.retryTimeout)
 }
 
+// mayRetry is the rule of applyRetryTimeout for a stream that has made no progress since progressTime.
+func (c *Client) mayRetry(ctx context.Context, progressTime time.Time) bool {
+	_, hasDeadline := ctx.Deadline()
+	return hasDeadline || time.Since(progressTime) < c.retryTimeout
+}
+
 // drawBackoff returns the delay before a retry, counted from 1: full jitter under a doubling bound.
 func drawBackoff(retryNumber int) time.Duration {
 	return rand.N(min(initialBackoff<<(min(retryNumber, maxBackoffSteps)-1), maxBackoff))

@@ -61,6 +61,18 @@ func (c *Client) OpenSubmitStream(ctx context.Context, options StreamOptions) *S
 
 // Submit queues submissions, and never blocks: the caller bounds the number that have no result. It is safe for concurrent use.
 func (s *SubmitStream) Submit(submissions ...*Submission) {
+	valid := make([]*Submission, 0, len(submissions))
+	for _, submission := range submissions {
+		if err := checkEncoding(submission.Request); err != nil {
+			go s.failSubmissions([]*Submission{submission}, err)
+		} else {
+			valid = append(valid, submission)
+		}
+	}
+	s.queueSubmissions(valid)
+}
+
+func (s *SubmitStream) queueSubmissions(submissions []*Submission) {
 	s.client.refreshRoutes()
 	s.mutex.Lock()
 	if err := s.lifetime.Err(); err != nil {
@@ -129,7 +141,7 @@ func (s *SubmitStream) settleSubmissions(submissions []*Submission) {
 	}
 	for step, group := range retries {
 		if len(group) > 0 {
-			time.AfterFunc(cmp.Or(s.options.RetryDelay, drawBackoff(step)), func() { s.Submit(group...) })
+			time.AfterFunc(cmp.Or(s.options.RetryDelay, drawBackoff(step)), func() { s.queueSubmissions(group) })
 		}
 	}
 }

@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -15,6 +18,8 @@ const (
 	maxBatchRequests   = 256
 	maxBatchBytes      = 1 << 20
 	maxBatchesInFlight = 8
+	// maxRequestBytes leaves room for the rest of a batch in a server's largest message.
+	maxRequestBytes = 14 << 20
 )
 
 // Submit submits a task for the token's tenant, and returns it with its decision.
@@ -29,18 +34,45 @@ type SubmitResult struct {
 	Err  error
 }
 
+// checkEncoding refuses a request that would make a server refuse its whole batch.
+func checkEncoding(request *umbrav1.SubmitTaskRequest) error {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "request %.300q cannot be encoded: %v", request.GetRequestId(), err)
+	}
+	if len(encoded) > maxRequestBytes {
+		return status.Errorf(codes.InvalidArgument, "request %.300q has %d bytes, expected at most %d", request.GetRequestId(), len(encoded), maxRequestBytes)
+	}
+	return nil
+}
+
+// bulkSubmission is the state of SubmitMany.
+type bulkSubmission struct {
+	*Client
+	requests []*umbrav1.SubmitTaskRequest
+	results  []SubmitResult
+	// hasTimedOut is true once a batch has used up the retry timeout. Later ones do not wait for it again.
+	hasTimedOut atomic.Bool
+}
+
 // SubmitMany submits requests in concurrent batches for each shard, and returns one result for
 // each, in order. A request follows those that it depends on. It retries as Submit does. After a cycle
 // or a failed batch, it stops and returns that error, which is also the result of each request without an answer.
 func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) ([]SubmitResult, error) {
 	results := make([]SubmitResult, len(requests))
 	independent, dependent, err := orderRequests(requests)
+	bulk := &bulkSubmission{Client: c, requests: requests, results: results}
+	for index, request := range requests {
+		results[index].Err = checkEncoding(request)
+	}
+	isInvalid := func(index int) bool { return results[index].Err != nil }
+	independent, dependent = slices.DeleteFunc(independent, isInvalid), slices.DeleteFunc(dependent, isInvalid)
 	if err == nil {
-		err = c.submitConcurrently(ctx, requests, independent, results)
+		err = bulk.submitConcurrently(ctx, independent)
 	}
 	for indexes := range splitIntoBatches(requests, dependent) {
 		if err == nil {
-			err = c.submitBatch(ctx, requests, indexes, results)
+			err = bulk.submitBatch(ctx, indexes)
 		}
 	}
 	for index, result := range results {
@@ -52,13 +84,13 @@ func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskR
 }
 
 // submitConcurrently fills results at indexes.
-func (c *Client) submitConcurrently(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, indexes []int, results []SubmitResult) error {
+func (b *bulkSubmission) submitConcurrently(ctx context.Context, indexes []int) error {
 	if len(indexes) > maxBatchRequests {
-		c.fetchRoutes(ctx)
+		b.fetchRoutes(ctx)
 	}
 	indexesByShard := map[uint32][]int{}
 	for _, index := range indexes {
-		shard := c.findShard(requests[index])
+		shard := b.findShard(b.requests[index])
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -66,8 +98,8 @@ func (c *Client) submitConcurrently(ctx context.Context, requests []*umbrav1.Sub
 		group.Go(func() error {
 			batches, ctx := errgroup.WithContext(ctx)
 			batches.SetLimit(maxBatchesInFlight)
-			for indexes := range splitIntoBatches(requests, shardIndexes) {
-				batches.Go(func() error { return c.submitBatch(ctx, requests, indexes, results) })
+			for indexes := range splitIntoBatches(b.requests, shardIndexes) {
+				batches.Go(func() error { return b.submitBatch(ctx, indexes) })
 			}
 			return batches.Wait()
 		})
@@ -99,8 +131,9 @@ func convertResult(result *umbrav1.SubmitResult) SubmitResult {
 }
 
 // submitBatch fills results at indexes, resending the requests whose result is retryable.
-func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, indexes []int, results []SubmitResult) error {
-	ctx, cancel := c.applyRetryTimeout(ctx)
+func (b *bulkSubmission) submitBatch(ctx context.Context, indexes []int) error {
+	requests, results, batchSize := b.requests, b.results, len(indexes)
+	ctx, cancel := b.applyRetryTimeout(ctx)
 	defer cancel()
 	var delays backoffSequence
 	for {
@@ -108,7 +141,7 @@ func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTask
 		for _, index := range indexes {
 			batch.Requests = append(batch.Requests, requests[index])
 		}
-		if err := c.Invoke(ctx, umbrav1.TaskService_SubmitTaskBatch_FullMethodName, batch, response); err != nil {
+		if err := b.Invoke(ctx, umbrav1.TaskService_SubmitTaskBatch_FullMethodName, batch, response); err != nil {
 			return err
 		}
 		if len(response.Results) != len(indexes) {
@@ -122,7 +155,17 @@ func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTask
 			}
 		}
 		indexes = retryIndexes
-		if len(indexes) == 0 || delays.wait(ctx) != nil {
+		switch {
+		case len(indexes) == 0:
+			return nil
+		case b.hasTimedOut.Load():
+			// Each further batch for an unavailable shard would wait for the server's own timeout.
+			if err := results[indexes[0]].Err; len(indexes) == batchSize && status.Code(err) == codes.Unavailable {
+				return err
+			}
+			return nil
+		case delays.wait(ctx) != nil:
+			b.hasTimedOut.Store(true)
 			return nil
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // resumeTransfer calls attempt until it returns an error that is not retryable,
-// or has reported no progress for Options.RetryTimeout. Unlike a unary call, an
+// or has reported no progress for longer than mayRetry allows. Unlike a unary call, an
 // attempt may take any time: keepalives detect a dead server.
 func (c *Client) resumeTransfer(ctx context.Context, attempt func(server grpc.ClientConnInterface, reportProgress func()) error) error {
 	failingSince := time.Time{}
@@ -21,7 +21,7 @@ func (c *Client) resumeTransfer(ctx context.Context, attempt func(server grpc.Cl
 		if failingSince.IsZero() {
 			failingSince = time.Now()
 		}
-		if !IsRetryable(err) || time.Since(failingSince) > c.retryTimeout {
+		if !IsRetryable(err) || !c.mayRetry(ctx, failingSince) {
 			return err
 		}
 		c.pool.recordFailure(server)

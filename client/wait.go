@@ -19,7 +19,7 @@ const (
 	maxConcurrentReads = 64
 )
 
-// IsFinished reports whether a task in state can change no more.
+// IsFinished reports whether a task in state has ended. Only a requeue changes it again.
 func IsFinished(state umbrav1.TaskState) bool { return state >= umbrav1.TaskState_TASK_STATE_SUCCEEDED }
 
 // Wait is WaitMany for one task.
@@ -34,9 +34,14 @@ func (c *Client) Wait(ctx context.Context, tenant, requestID string, onChange fu
 // WaitMany follows any number of a tenant's tasks on one stream, and returns
 // them, in the order of requestIDs, once all have finished. onChange, if not nil,
 // is called with each task's present state and then with each newer one, in
-// order. tenant may be empty for a tenant's token.
+// order. A task that is requeued meanwhile is unfinished again. tenant may be empty for a tenant's token.
 func (c *Client) WaitMany(ctx context.Context, tenant string, requestIDs []string, onChange func(*umbrav1.Task)) ([]*umbrav1.Task, error) {
-	follower := &taskFollower{Client: c, tenant: tenant, onChange: onChange, latest: map[string]*umbrav1.Task{}}
+	return c.WaitManyWithCursor(ctx, tenant, requestIDs, onChange, func(string) {})
+}
+
+// WaitManyWithCursor is WaitMany, and passes onCursor each cursor from which a Watch of the tasks would miss no change.
+func (c *Client) WaitManyWithCursor(ctx context.Context, tenant string, requestIDs []string, onChange func(*umbrav1.Task), onCursor func(string)) ([]*umbrav1.Task, error) {
+	follower := &taskFollower{Client: c, tenant: tenant, onChange: onChange, onCursor: onCursor, latest: map[string]*umbrav1.Task{}}
 	for _, requestID := range requestIDs {
 		follower.latest[requestID] = nil
 	}
@@ -56,16 +61,17 @@ type taskFollower struct {
 	*Client
 	tenant   string
 	onChange func(*umbrav1.Task)
+	onCursor func(string)
 	// latest holds the newest state seen of each task, or nil before the first.
 	latest        map[string]*umbrav1.Task
 	finishedCount int
 }
 
-// followTasks reads the unfinished tasks, and follows them until they finish or the cursor expires.
+// followTasks reads the tasks that can still change, and follows them until all have finished or the cursor expires.
 func (f *taskFollower) followTasks(ctx context.Context) error {
 	var unreadIDs []string
 	for requestID, task := range f.latest {
-		if !IsFinished(task.GetState()) {
+		if state := task.GetState(); state != umbrav1.TaskState_TASK_STATE_SUCCEEDED && state != umbrav1.TaskState_TASK_STATE_CANCELLED {
 			unreadIDs = append(unreadIDs, requestID)
 		}
 	}
@@ -87,6 +93,7 @@ func (f *taskFollower) followTasks(ctx context.Context) error {
 				f.recordTask(task)
 			}
 		}
+		f.onCursor(response.Cursor)
 		if f.finishedCount == len(f.latest) {
 			break
 		}
@@ -97,6 +104,10 @@ func (f *taskFollower) followTasks(ctx context.Context) error {
 // readTasks records each task's present state. A list needs every shard, so a few tasks are read one by one.
 func (f *taskFollower) readTasks(ctx context.Context, requestIDs []string) error {
 	if len(requestIDs) > maxWatchedIDs {
+		// GetTask refuses an operator's token without a tenant, for which a list and a watch mix all tenants' tasks.
+		if err := f.readTasks(ctx, requestIDs[:1]); err != nil {
+			return err
+		}
 		for chunk := range slices.Chunk(requestIDs, maxFilterIDs) {
 			for task, err := range f.ListTasks(ctx, &umbrav1.TaskFilter{Tenant: f.tenant, RequestIds: chunk}) {
 				if err != nil {
@@ -114,6 +125,9 @@ func (f *taskFollower) readTasks(ctx context.Context, requestIDs []string) error
 	for index, requestID := range requestIDs {
 		reads.Go(func() (err error) {
 			responses[index], err = f.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: f.tenant, RequestId: requestID})
+			if status.Code(err) == codes.NotFound && IsFinished(f.latest[requestID].GetState()) {
+				return nil // Its retention has ended.
+			}
 			return err
 		})
 	}
@@ -121,16 +135,21 @@ func (f *taskFollower) readTasks(ctx context.Context, requestIDs []string) error
 		return err
 	}
 	for _, response := range responses {
-		f.recordTask(response.Task)
+		if response != nil {
+			f.recordTask(response.Task)
+		}
 	}
 	return nil
 }
 
-// recordTask ignores task unless it is a newer state of a followed, unfinished task.
+// recordTask ignores task unless it is a newer state of a followed task.
 func (f *taskFollower) recordTask(task *umbrav1.Task) {
 	previous, isFollowed := f.latest[task.RequestId]
-	if !isFollowed || task.Revision <= previous.GetRevision() || IsFinished(previous.GetState()) {
+	if !isFollowed || task.Revision <= previous.GetRevision() {
 		return
+	}
+	if IsFinished(previous.GetState()) {
+		f.finishedCount--
 	}
 	f.latest[task.RequestId] = task
 	if IsFinished(task.State) {

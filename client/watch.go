@@ -19,8 +19,8 @@ const watchSilenceTimeout = 3 * time.Second
 
 // Watch yields the responses of WatchTasks, those without commits included, and
 // resumes from the last cursor on any server when the stream breaks. It ends
-// with an error: that of ctx, codes.OutOfRange for an expired cursor, or the
-// last failure once no server has answered for Options.RetryTimeout.
+// with an error: that of ctx, codes.OutOfRange for an expired cursor, or, if ctx
+// has no deadline, the last failure once no server has answered for Options.RetryTimeout.
 func (c *Client) Watch(ctx context.Context, request *umbrav1.WatchTasksRequest) iter.Seq2[*umbrav1.WatchTasksResponse, error] {
 	return func(yield func(*umbrav1.WatchTasksResponse, error) bool) {
 		request := proto.CloneOf(request)
@@ -37,7 +37,7 @@ func (c *Client) Watch(ctx context.Context, request *umbrav1.WatchTasksRequest) 
 			if err == nil {
 				return
 			}
-			if IsRetryable(err) && time.Since(answeredAt) < c.retryTimeout {
+			if IsRetryable(err) && c.mayRetry(ctx, answeredAt) {
 				c.pool.recordFailure(server)
 				err = delays.wait(ctx)
 			}

@@ -74,13 +74,16 @@ func newArtifactDownloadCommand() *cobra.Command {
 		Example: "  umbra artifact download scene.png --output /tmp/scene.png",
 		Args:    cobra.ExactArgs(1),
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			if info, err := os.Stat(outputPath); outputPath == "" || err == nil && info.IsDir() {
+				outputPath = filepath.Join(outputPath, path.Base(arguments[0]))
+			}
 			onProgress, eraseProgress := startTransferProgress(command)
-			artifact, err := cluster.DownloadArtifact(command.Context(), cluster.tenant, arguments[0], cmp.Or(outputPath, path.Base(arguments[0])), onProgress)
+			artifact, err := cluster.DownloadArtifact(command.Context(), cluster.tenant, arguments[0], outputPath, onProgress)
 			eraseProgress()
 			return printArtifact(command, artifact, err)
 		}),
 	}
-	command.Flags().StringVarP(&outputPath, "output", "o", "", "`file` to write (default: the artifact's name)")
+	command.Flags().StringVarP(&outputPath, "output", "o", "", "`file` to write, or an existing directory (default: the artifact's name)")
 	return command
 }
 

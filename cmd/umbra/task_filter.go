@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
@@ -17,6 +18,7 @@ var errNoMatch = exitError{errors.New("no task matches the filter"), exitNotFoun
 type filterFlags struct {
 	labels, states, outcomes []string
 	cell, group, prefix      string
+	flagSet                  *pflag.FlagSet
 }
 
 func addFilterFlags(command *cobra.Command) *filterFlags {
@@ -33,16 +35,35 @@ func addFilterFlags(command *cobra.Command) *filterFlags {
 // addNameFlags adds the flags that select by what a task was submitted with.
 func (f *filterFlags) addNameFlags(command *cobra.Command) {
 	flags := command.Flags()
+	f.flagSet = flags
 	flags.StringArrayVarP(&f.labels, "label", "l", nil, "only tasks with this label, as `KEY=VALUE`; repeat it to require several")
 	flags.StringVarP(&f.group, "group", "g", "", "only tasks of the group with this `name`")
 	flags.StringVar(&f.prefix, "prefix", "", "only tasks whose ID starts with this `text`")
 }
 
+// isEmpty reports whether the command line has none of the flags.
 func (f *filterFlags) isEmpty() bool {
-	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell+f.group+f.prefix == ""
+	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell+f.group+f.prefix == "" && f.checkValues() == nil
+}
+
+// checkValues refuses an empty value, such as that of an unset shell variable. It would match every task.
+func (f *filterFlags) checkValues() error {
+	for _, name := range []string{"group", "prefix", "cell", "state", "outcome"} {
+		flag := f.flagSet.Lookup(name)
+		if flag == nil || !flag.Changed {
+			continue
+		}
+		if list, isList := flag.Value.(pflag.SliceValue); flag.Value.String() == "" || isList && len(list.GetSlice()) == 0 {
+			return newUsageError("--%s is empty: give it a value, or omit it", name)
+		}
+	}
+	return nil
 }
 
 func (f *filterFlags) newFilter(tenant string, requestIDs []string) (filter *umbrav1.TaskFilter, err error) {
+	if err := f.checkValues(); err != nil {
+		return nil, err
+	}
 	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, Group: f.group, RequestIds: requestIDs, RequestIdPrefix: f.prefix}
 	if err := taskfile.MergePairs(&filter.Labels, f.labels); err != nil {
 		return nil, newUsageError("--label: %w", err)

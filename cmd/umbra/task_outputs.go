@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
@@ -69,14 +70,26 @@ was rejected.`,
 	return command
 }
 
+const maxFileNameBytes = 255
+
+// formatDirectoryName escapes requestID. A name that would be too long ends in "%-", which no other has, and the digest of requestID.
+func formatDirectoryName(requestID string) string {
+	name := url.PathEscape(requestID)
+	if strings.Trim(name, ".") == "" {
+		name = strings.ReplaceAll(name, ".", "%2E")
+	}
+	if len(name) <= maxFileNameBytes {
+		return name
+	}
+	suffix := fmt.Sprintf("%%-%x", sha256.Sum256([]byte(requestID)))
+	return name[:maxFileNameBytes-len(suffix)] + suffix
+}
+
 // collectOutputs prints the outputs that fetch returns for each of tasks, below the name of its directory.
 func collectOutputs(command *cobra.Command, tasks []*umbrav1.Task, fetch func(requestID, directory string) ([]*umbrav1.OutputFile, error)) error {
 	lists, err := callConcurrently(len(tasks), func(index int) (*umbrav1.ListOutputsResponse, error) {
 		requestID := tasks[index].RequestId
-		directory := url.PathEscape(requestID)
-		if strings.Trim(directory, ".") == "" {
-			directory = strings.ReplaceAll(directory, ".", "%2E")
-		}
+		directory := formatDirectoryName(requestID)
 		outputs, err := fetch(requestID, directory)
 		if err != nil {
 			return nil, addTaskID("read the outputs of", requestID, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,9 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 	fieldValues := make([][]string, len(fields))
 	for i, field := range fields {
 		addValue := func(value string) error {
+			if value == "" {
+				return errors.New("the value is empty")
+			}
 			if field.Kind == taskfile.Scalar || field.Kind == taskfile.Boolean {
 				fieldValues[i] = nil
 			}
@@ -52,14 +56,14 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 		if dash := command.ArgsLenAtDash(); dash >= 0 {
 			arguments, jobCommand = arguments[:dash], arguments[dash:]
 		}
-		tasks, err := readTaskFiles(command.InOrStdin(), append(*paths, arguments...))
+		tasks, err := awaitTaskFiles(command.Context(), command.InOrStdin(), append(*paths, arguments...))
 		if err != nil {
-			return nil, exitError{err, exitUsage}
+			return nil, err
 		}
 		for _, task := range tasks {
 			for i, values := range fieldValues {
 				if values != nil {
-					err = errors.Join(err, task.Set(fields[i], values...))
+					err = errors.Join(err, task.OverrideField(fields[i], values...))
 				}
 			}
 			if len(jobCommand) > 0 {
@@ -82,6 +86,25 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 			originByID[task.RequestID] = task.Origin
 		}
 		return tasks, nil
+	}
+}
+
+// awaitTaskFiles is readTaskFiles until ctx ends, since a terminal or a pipe may block forever.
+func awaitTaskFiles(ctx context.Context, stdin io.Reader, paths []string) ([]*taskfile.Task, error) {
+	var tasks []*taskfile.Task
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if tasks, err = readTaskFiles(stdin, paths); err != nil {
+			err = exitError{err, exitUsage}
+		}
+	}()
+	select {
+	case <-done:
+		return tasks, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

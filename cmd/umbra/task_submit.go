@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,13 +41,25 @@ does not change it, and says so.`,
 		}
 		tasks, submitError := submitTasks(command, cluster, requests)
 		if *shouldWait && submitError == nil {
-			if tasks, err = waitForTasks(command, cluster, tasks); err != nil {
-				return err
+			finished, err := waitForTasks(command, cluster, tasks)
+			if err != nil {
+				return errors.Join(printTasks(command, tasks), markUnsafeRetry(requests, err))
 			}
+			tasks = finished
 		}
-		return errors.Join(printTasks(command, tasks), submitError, checkNoneFailed(tasks))
+		return errors.Join(printTasks(command, tasks), markUnsafeRetry(requests, submitError), checkNoneFailed(tasks))
 	})
 	return command
+}
+
+// markUnsafeRetry replaces the exit code that invites a retry, if that would submit a task again under another ID.
+func markUnsafeRetry(requests []*taskfile.Task, err error) error {
+	index := slices.IndexFunc(requests, (*taskfile.Task).HasGeneratedID)
+	if err == nil || index < 0 || classifyError(err) != exitUnavailable {
+		return err
+	}
+	const format = "%w\nrepeating the command would submit each task without an id again, although %q may exist"
+	return exitError{fmt.Errorf(format, err, requests[index].RequestID), exitFailure}
 }
 
 func newTaskPlanCommand() *cobra.Command {
@@ -104,6 +115,7 @@ func newTaskPlanCommand() *cobra.Command {
 // submitTasks returns the tasks that the cluster acknowledged, and an error about the others.
 func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.Task) ([]*umbrav1.Task, error) {
 	ctx := command.Context()
+	tasks, arrayErr := omitConflictingArrays(ctx, cluster, tasks)
 	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
 	for i, task := range tasks {
 		requests[i] = &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: task.Spec}
@@ -111,11 +123,11 @@ func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.
 	results, err := cluster.SubmitMany(ctx, requests)
 	// Any other error is also in the results that it affects.
 	if status.Code(err) == codes.InvalidArgument && !slices.ContainsFunc(results, func(result client.SubmitResult) bool { return result.Err == nil }) {
-		return nil, err
+		return nil, errors.Join(arrayErr, err)
 	}
 	retrySpecs := make([]*umbrav1.TaskSpec, len(tasks))
 	defer reportUnchangedTimes(command.ErrOrStderr(), tasks, retrySpecs)
-	return callConcurrently(len(tasks), func(i int) (*umbrav1.Task, error) {
+	submitted, err := callConcurrently(len(tasks), func(i int) (*umbrav1.Task, error) {
 		result := results[i]
 		if status.Code(result.Err) == codes.AlreadyExists && tasks[i].HasRelativeTimes() {
 			result, retrySpecs[i] = resubmitTask(ctx, cluster, tasks[i])
@@ -123,11 +135,30 @@ func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.
 		if result.Err != nil {
 			return nil, addOrigin(tasks[i], fmt.Errorf("submit %q: %w", tasks[i].RequestID, result.Err))
 		}
-		if result.Task.Spec == nil {
-			result.Task.Spec = cmp.Or(retrySpecs[i], tasks[i].Spec)
-		}
-		return result.Task, nil
+		return addSpec(ctx, cluster, result.Task, tasks[i].Spec)
 	})
+	return submitted, errors.Join(arrayErr, err)
+}
+
+// redactedValue is what a server returns for the value of a secret.
+const redactedValue = "[redacted]"
+
+// addSpec completes a task from a batch, whose results omit the spec, as GetTask would return it.
+func addSpec(ctx context.Context, cluster *connection, task *umbrav1.Task, submitted *umbrav1.TaskSpec) (*umbrav1.Task, error) {
+	if task.Spec != nil {
+		return task, nil
+	}
+	if task.Decision.GetVersion() > 1 {
+		// An update or a requeue may have changed it.
+		response, err := cluster.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestId})
+		return response.GetTask(), addTaskID("read", task.RequestId, err)
+	}
+	task.Spec = proto.CloneOf(submitted)
+	secrets := task.Spec.GetExec().GetSecrets()
+	for name := range secrets {
+		secrets[name] = redactedValue
+	}
+	return task, nil
 }
 
 // resubmitTask repeats a submission with the absolute times of the first one. The

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,13 +29,13 @@ func newTaskWatchCommand() *cobra.Command {
 	flags := addFilterFlags(command)
 	cursor := command.Flags().String("cursor", "", "resume after the `cursor` that an earlier watch printed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if len(arguments) == 0 || *cursor != "" {
+		if len(arguments) == 0 || *cursor != "" && !flags.isEmpty() {
 			return runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 				filter, err := flags.newFilter(cluster.tenant, arguments)
 				if err != nil {
 					return err
 				}
-				return watchFilter(command, cluster, &umbrav1.WatchTasksRequest{Filter: filter, Cursor: *cursor})
+				return watchFilter(command, cluster, &umbrav1.WatchTasksRequest{Filter: filter, Cursor: *cursor}, func(*umbrav1.WatchTasksResponse) bool { return false })
 			})(command, arguments)
 		}
 		return runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, _ []string) error {
@@ -42,24 +43,77 @@ func newTaskWatchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if *cursor != "" {
+				return resumeTaskWatch(command, cluster, listRequestIDs(selected), *cursor)
+			}
 			var printErr error
-			_, err = cluster.WaitMany(command.Context(), cluster.tenant, listRequestIDs(selected), func(task *umbrav1.Task) {
+			_, err = cluster.WaitManyWithCursor(command.Context(), cluster.tenant, listRequestIDs(selected), func(task *umbrav1.Task) {
 				printErr = cmp.Or(printErr, printTaskChange(command, task, time.Now()))
-			})
+			}, func(reached string) { *cursor = reached })
+			printCursor(command, *cursor, err)
 			return cmp.Or(err, printErr)
 		})(command, arguments)
 	}
 	return command
 }
 
-func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.WatchTasksRequest) error {
+// printCursor says how to resume a watch that err has ended, if that is possible.
+func printCursor(command *cobra.Command, cursor string, err error) {
+	if err != nil && cursor != "" && status.Code(err) != codes.OutOfRange {
+		fmt.Fprintln(command.ErrOrStderr(), "Resume with --cursor", formatShellCommand([]string{cursor}))
+	}
+}
+
+// resumeTaskWatch prints the changes after cursor until the tasks have finished, which they may have before it.
+func resumeTaskWatch(command *cobra.Command, cluster *connection, requestIDs []string, cursor string) error {
+	tasks, err := callConcurrently(len(requestIDs), func(index int) (*umbrav1.Task, error) {
+		response, err := cluster.Tasks.GetTask(command.Context(), &umbrav1.GetTaskRequest{Tenant: cluster.tenant, RequestId: requestIDs[index]})
+		return response.GetTask(), err
+	})
+	if err != nil {
+		return err
+	}
+	unfinishedIDs := map[string]bool{}
+	recordTasks := func(tasks []*umbrav1.Task) {
+		for _, task := range tasks {
+			unfinishedIDs[task.RequestId] = true
+			if client.IsFinished(task.State) {
+				delete(unfinishedIDs, task.RequestId)
+			}
+		}
+	}
+	recordTasks(tasks)
+	filter := &umbrav1.TaskFilter{Tenant: cluster.tenant, RequestIds: requestIDs}
+	// These follow the reads, so a watch that reaches them has printed every state that was read.
+	var presentSequences []uint64
+	for response, err := range cluster.Watch(command.Context(), &umbrav1.WatchTasksRequest{Filter: filter}) {
+		if err != nil {
+			return err
+		}
+		presentSequences = response.Sequences
+		break
+	}
+	return watchFilter(command, cluster, &umbrav1.WatchTasksRequest{Filter: filter, Cursor: cursor}, func(response *umbrav1.WatchTasksResponse) bool {
+		for _, commit := range response.Commits {
+			recordTasks(commit.Tasks)
+		}
+		for shard, present := range presentSequences {
+			// The highest value stands for a shard that the watch does not need.
+			if present != math.MaxUint64 && (shard >= len(response.Sequences) || response.Sequences[shard] < present) {
+				return false
+			}
+		}
+		return len(unfinishedIDs) == 0
+	})
+}
+
+// watchFilter prints changes until it fails, or isLast accepts the response that it has printed.
+func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.WatchTasksRequest, isLast func(*umbrav1.WatchTasksResponse) bool) error {
 	cursor := request.Cursor
 	var unavailableShards []uint32
 	for response, err := range cluster.Watch(command.Context(), request) {
 		if err != nil {
-			if cursor != "" && status.Code(err) != codes.OutOfRange {
-				fmt.Fprintln(command.ErrOrStderr(), "Resume with --cursor", formatShellCommand([]string{cursor}))
-			}
+			printCursor(command, cursor, err)
 			return err
 		}
 		for _, commit := range response.Commits {
@@ -73,6 +127,9 @@ func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.W
 			fmt.Fprintf(command.ErrOrStderr(), "The shards %v are unavailable; their changes follow when they return.\n", response.UnavailableShards)
 		}
 		cursor, unavailableShards = response.Cursor, response.UnavailableShards
+		if isLast(response) {
+			break
+		}
 	}
 	return nil
 }
@@ -135,15 +192,17 @@ func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.
 		}
 		lastLine = line
 	}
-	finishedCount := 0
+	finishedIDs := map[string]bool{}
 	return cluster.WaitMany(command.Context(), cluster.tenant, listRequestIDs(tasks), func(task *umbrav1.Task) {
 		if client.IsFinished(task.State) {
-			finishedCount++
+			finishedIDs[task.RequestId] = true
+		} else {
+			delete(finishedIDs, task.RequestId)
 		}
 		if len(tasks) == 1 {
 			printLine(task.RequestId + " " + describeStatus(task))
 		} else {
-			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", finishedCount, len(tasks))) })
+			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", len(finishedIDs), len(tasks))) })
 		}
 	})
 }

@@ -44,7 +44,7 @@ type Field struct {
 func Fields() []Field {
 	return []Field{
 		{"id", []string{"request-id", "name"}, Scalar, "request `ID`; the same ID and spec again return the same task (default: random)",
-			func(t *Task, values []string) error { t.RequestID = values[0]; return nil }},
+			setRequestID},
 		{"power", []string{"power-watts"}, Scalar, "`power` that the job draws, such as 120W",
 			newSetter(units.ParseWatts, func(t *Task, watts float64) { t.Spec.PowerWatts = watts })},
 		{"min-power", []string{"min-power-watts"}, Scalar, "lowest `power` at which the job may run, proportionally slower",
@@ -82,9 +82,9 @@ func Fields() []Field {
 		{"forbid-suspension", nil, Boolean, "never suspend the job",
 			newSetter(parseBoolean, func(t *Task, isSet bool) { t.Spec.ForbidSuspension = isSet })},
 		{"platform", []string{"platforms"}, List, "run only on the platforms with these `names`",
-			func(t *Task, values []string) error { t.Spec.Platforms = splitNames(values); return nil }},
+			func(t *Task, values []string) error { return setNames(&t.Spec.Platforms, values) }},
 		{"cell", []string{"cells"}, List, "prefer to start on the cells with these `names`",
-			func(t *Task, values []string) error { t.Spec.Cells = splitNames(values); return nil }},
+			func(t *Task, values []string) error { return setNames(&t.Spec.Cells, values) }},
 		{"label", []string{"labels"}, Map, "label, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.Spec.Labels, values) }},
 		{"input", []string{"inputs"}, List, "uploaded artifact to mount, as `ARTIFACT` or ARTIFACT=PATH", setInputs},
@@ -144,8 +144,17 @@ func setSecrets(task *Task, names []string) error {
 	return nil
 }
 
+func setRequestID(task *Task, values []string) error {
+	if values[0] == "" {
+		return errors.New("the ID is empty: omit it to get a random one")
+	}
+	task.RequestID = values[0]
+	return nil
+}
+
+// setInputs replaces the artifacts, and keeps the task inputs, which are dependencies.
 func setInputs(task *Task, values []string) error {
-	task.Spec.Inputs = nil
+	task.Spec.Inputs = slices.DeleteFunc(task.Spec.Inputs, func(input *umbrav1.Input) bool { return input.Task == "" })
 	for _, value := range values {
 		task.Spec.Inputs = append(task.Spec.Inputs, parseInput(value))
 	}
@@ -172,8 +181,12 @@ func MergePairs(target *map[string]string, pairs []string) error {
 	return nil
 }
 
-func splitNames(values []string) []string {
-	return strings.Fields(strings.ReplaceAll(strings.Join(values, ","), ",", " "))
+func setNames(target *[]string, values []string) error {
+	*target = strings.Fields(strings.ReplaceAll(strings.Join(values, ","), ",", " "))
+	if len(values) > 0 && len(*target) == 0 {
+		return fmt.Errorf("%q has no name", values[0])
+	}
+	return nil
 }
 
 func parseDuration(text string) (*durationpb.Duration, error) {

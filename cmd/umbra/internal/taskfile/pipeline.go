@@ -68,6 +68,12 @@ func ExpandArrays(tasks []*Task) ([]*Task, error) {
 	var expanded []*Task
 	totalCount := 0
 	for _, task := range tasks {
+		for _, input := range task.taskInputs {
+			text := input.Task + "=" + input.Path
+			if _, isID := sizes[text]; isID {
+				return nil, fmt.Errorf("%s: input-task %q is both an ID and ID=PATH: list it under inputs as {task: ID, path: PATH}", task.Origin, text)
+			}
+		}
 		referenceCount := 0
 		for _, requestID := range task.Spec.DependsOn {
 			referenceCount += max(1, int(sizes[requestID]))
@@ -142,4 +148,14 @@ func AddPrefix(tasks []*Task, prefix string) {
 			}
 		}
 	}
+}
+
+// ListArrays returns the tasks of each array among tasks, which are from ExpandArrays.
+func ListArrays(tasks []*Task) (arrays [][]*Task) {
+	for index, task := range tasks {
+		if task.arraySize > 0 && task.Spec.Array.Index == 0 {
+			arrays = append(arrays, tasks[index:index+int(task.arraySize)])
+		}
+	}
+	return arrays
 }

@@ -129,6 +129,9 @@ func (r *fileReader) readDocument(document *yaml.Node) error {
 		return newNodeError(otherKey, `%q is beside "tasks": put it under "defaults"`, otherKey.Value)
 	}
 	for _, node := range listItems(tasks) {
+		if isNull(resolveAlias(node)) {
+			return newNodeError(node, "the list has an empty item: delete it, or write {} for a task with only the defaults")
+		}
 		task := NewTask(r.now)
 		task.Origin = fmt.Sprintf("%s: line %d", r.name, node.Line)
 		if defaults != nil {
@@ -268,7 +271,18 @@ func (r *fileReader) readScalar(node *yaml.Node) (string, error) {
 	if node.Kind != yaml.ScalarNode {
 		return "", newNodeError(node, "expected a plain value, not a list or a mapping")
 	}
+	if isNull(node) {
+		return "", newNodeError(node, "the list has an empty or null item: delete it, or put it in quotes")
+	}
 	return node.Value, r.countExpansion(node, 0)
+}
+
+// readOptionalScalar is readScalar for the value of a key, where null stands for "".
+func (r *fileReader) readOptionalScalar(node *yaml.Node) (string, error) {
+	if isNull(node) {
+		return "", nil
+	}
+	return r.readScalar(node)
 }
 
 func (r *fileReader) readScalars(node *yaml.Node) ([]string, error) {
@@ -288,7 +302,10 @@ func (r *fileReader) readPairs(mapping *yaml.Node) (pairs []string, err error) {
 		if strings.Contains(key.Value, "=") {
 			return newNodeError(key, "the key %q contains '='", key.Value)
 		}
-		text, err := r.readScalar(value)
+		if mapping.Style&yaml.FlowStyle != 0 && isNull(value) && value.Value == "" {
+			return newNodeError(key, "the key %q has no value: put a space after its colon, and quotes around a value with a comma", key.Value)
+		}
+		text, err := r.readOptionalScalar(value)
 		pairs = append(pairs, key.Value+"="+text)
 		return err
 	})
@@ -307,7 +324,7 @@ func (r *fileReader) applyInputs(task *Task, node *yaml.Node) error {
 				if target == nil {
 					return newNodeError(key, "unknown field %q: expected artifact, task or path", key.Value)
 				}
-				*target, err = r.readScalar(value)
+				*target, err = r.readOptionalScalar(value)
 				return err
 			})
 		} else {
@@ -317,6 +334,9 @@ func (r *fileReader) applyInputs(task *Task, node *yaml.Node) error {
 		}
 		if err != nil {
 			return err
+		}
+		if input.Artifact != "" && input.Task != "" {
+			return newNodeError(item, "the input has both an artifact and a task: list them separately")
 		}
 		inputs = append(inputs, input)
 	}

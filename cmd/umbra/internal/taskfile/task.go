@@ -5,6 +5,7 @@ package taskfile
 import (
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ type Task struct {
 
 	now                                 time.Time
 	isDeadlineRelative, isStartRelative bool
-	isSynthetic                         bool
+	isSynthetic, hasGeneratedID         bool
 	arraySize                           uint32
 	taskInputs                          []*umbrav1.Input
 	exec                                *umbrav1.ExecJob
@@ -42,6 +43,17 @@ func (t *Task) Set(field Field, values ...string) error {
 	return field.set(t, values)
 }
 
+// OverrideField is Set for a flag. The flag for task inputs also replaces those that a file lists among its inputs.
+func (t *Task) OverrideField(field Field, values ...string) error {
+	if field.Name == "input-task" {
+		t.Spec.Inputs = slices.DeleteFunc(t.Spec.Inputs, func(input *umbrav1.Input) bool { return input.Task != "" })
+	}
+	return t.Set(field, values...)
+}
+
+// HasGeneratedID reports whether Finish has drawn the request ID, so that the same definition is a new task each time.
+func (t *Task) HasGeneratedID() bool { return t.hasGeneratedID }
+
 // SetCommand sets the program and arguments of an exec job.
 func (t *Task) SetCommand(command []string) { t.exec.Command = command }
 
@@ -50,9 +62,9 @@ func (t *Task) SetCommand(command []string) { t.exec.Command = command }
 func (t *Task) Finish() error {
 	if t.RequestID == "" {
 		t.RequestID = "task-" + strings.ToLower(rand.Text()[:16])
+		t.hasGeneratedID = true
 	}
 	t.Spec.Inputs = append(t.Spec.Inputs, t.taskInputs...)
-	t.taskInputs = nil
 	switch hasCommand := len(t.exec.Command) > 0; {
 	case t.isSynthetic && (hasCommand || len(t.exec.Env)+len(t.exec.Secrets) > 0):
 		return errors.New("a synthetic task takes neither a command nor env")

@@ -1,0 +1,25 @@
+package client
+
+import (
+	"context"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestWaitFollowsARequeuedTask(t *testing.T) {
+	c := connectTo(t, &fakeServer{
+		getTask: func(context.Context) (*umbrav1.Task, error) {
+			return &umbrav1.Task{RequestId: "job", Revision: 1, State: umbrav1.TaskState_TASK_STATE_FAILED}, nil
+		},
+		watch: func(_ string, send func(uint64, umbrav1.TaskState)) error {
+			send(2, umbrav1.TaskState_TASK_STATE_PENDING)
+			send(3, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			return nil
+		},
+	})
+	if task := require.Value(c.Wait(t.Context(), "", "job", nil)); task.Revision != 3 {
+		t.Errorf("task = %v, expected its success", task)
+	}
+}
