@@ -119,3 +119,22 @@ func TestCopiesOnSilentCellsCountAsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyIsNotReleasedOnStrengthOfSilentHolders(t *testing.T) {
+	d := newDataPlane(t, 5, 1)
+	id := d.submitWithResult("p0-c0")
+	drained, silent := d.listHolders(id)[1], d.listHolders(id)[2]
+	d.silent[silent] = true
+	d.advance(4 * second)
+
+	d.drainHolder(drained)
+	d.completeFetches(id)
+
+	if !slices.Contains(d.listHolders(id), drained) {
+		t.Fatalf("holders = %v while %s is silent, expected %s to keep its copy", d.listHolders(id), silent, drained)
+	}
+	delete(d.silent, silent)
+	if d.advance(3 * second); slices.Contains(d.listHolders(id), drained) {
+		t.Errorf("holders = %v after the return of %s, expected the release of %s", d.listHolders(id), silent, drained)
+	}
+}

@@ -33,7 +33,7 @@ func listSpareReplicas(object *ledgerpb.Object, task *ledgerpb.Task) (spares []*
 func countMissingSpares(object *ledgerpb.Object, task *ledgerpb.Task, point *ledgerpb.Content, excluded *ledgerpb.Replica) int {
 	spares, missingCount := listSpareReplicas(object, task), 1
 	isStored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.FindReplica(object, task.Cell).GetPoint(), point) >= 0
-	isReplicated := ledger.GetReplicationInterval(task) < task.Spec.Duration && len(spares) > 0
+	isReplicated := (task.Recovery.GetPartnerInterval() > 0 || task.CheckpointInterval < task.Spec.Duration) && len(spares) > 0
 	isHandoff := ledger.FindPoint(task, point).GetIsHandoff()
 	switch {
 	case isHandoff && ledger.IsStarted(task):

@@ -279,11 +279,17 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 			return other == replica || other.Retiring
 		})
 		isSurplus := m.areSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
-			(!mayHoldCopy(replica) || m.state.HasRequiredCopies(others, "") && m.hasSpareCopy(object, replica))
+			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(others) && m.hasSpareCopy(object, replica))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
 	}
+}
+
+// hasRequiredConnectedCopies ignores the replicas on silent cells, whose disks may be gone.
+func (m *Manager) hasRequiredConnectedCopies(replicas []*ledgerpb.Replica) bool {
+	isSilent := func(replica *ledgerpb.Replica) bool { return !lifecycle.IsConnected(m.state, replica.Cell) }
+	return m.state.HasRequiredCopies(slices.DeleteFunc(slices.Clone(replicas), isSilent), "")
 }
 
 // isSoleMoveReceiver reports whether the replica is the only receiver of a move of task, which may be nil, and should
