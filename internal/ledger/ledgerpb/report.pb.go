@@ -167,6 +167,7 @@ type Report struct {
 	//	*Report_Disk
 	//	*Report_Storage
 	//	*Report_RestoreWait
+	//	*Report_MoveProgress
 	//	*Report_JobEnd
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -316,6 +317,15 @@ func (x *Report) GetRestoreWait() *RestoreWaitReport {
 	return nil
 }
 
+func (x *Report) GetMoveProgress() *MoveProgressReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_MoveProgress); ok {
+			return x.MoveProgress
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetJobEnd() *JobEndReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_JobEnd); ok {
@@ -373,6 +383,10 @@ type Report_RestoreWait struct {
 	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
 }
 
+type Report_MoveProgress struct {
+	MoveProgress *MoveProgressReport `protobuf:"bytes,61,opt,name=move_progress,json=moveProgress,proto3,oneof"`
+}
+
 type Report_JobEnd struct {
 	JobEnd *JobEndReport `protobuf:"bytes,110,opt,name=job_end,json=jobEnd,proto3,oneof"`
 }
@@ -398,6 +412,8 @@ func (*Report_Disk) isReport_Kind() {}
 func (*Report_Storage) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
+
+func (*Report_MoveProgress) isReport_Kind() {}
 
 func (*Report_JobEnd) isReport_Kind() {}
 
@@ -447,7 +463,7 @@ func (x *JobEndReport) GetInstance() *Instance {
 }
 
 // RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
-// its resume point. It is repeated while that holds. Without it, the instance may be running.
+// its resume point, or although it is to move. It is repeated while that holds. Without it, the instance may be running.
 type RestoreWaitReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
@@ -976,6 +992,59 @@ func (x *ExitReport) GetUsage() *Usage {
 	return nil
 }
 
+// MoveProgressReport states that a transfer of a move attempt is in progress, and asks to extend Move.expires_at.
+type MoveProgressReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	MoveAttempt   uint64                 `protobuf:"varint,2,opt,name=move_attempt,json=moveAttempt,proto3" json:"move_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveProgressReport) Reset() {
+	*x = MoveProgressReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveProgressReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveProgressReport) ProtoMessage() {}
+
+func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
+func (*MoveProgressReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MoveProgressReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *MoveProgressReport) GetMoveAttempt() uint64 {
+	if x != nil {
+		return x.MoveAttempt
+	}
+	return 0
+}
+
 // MoveFailureReport asks to abort a move attempt.
 type MoveFailureReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -989,7 +1058,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1070,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1083,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1053,7 +1122,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1134,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1147,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1129,7 +1198,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1210,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1223,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1185,7 +1254,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1266,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1279,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1252,7 +1321,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1333,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1346,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1327,7 +1396,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1408,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1421,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1386,7 +1455,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1467,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1480,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1434,7 +1503,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1515,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1528,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -1495,7 +1564,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf2\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbb\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1510,7 +1579,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x127\n" +
 	"\astorage\x18d \x01(\v2\x1b.umbra.ledger.StorageReportH\x00R\astorage\x12D\n" +
-	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x125\n" +
+	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
+	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEndB\x06\n" +
 	"\x04kind\"B\n" +
 	"\fJobEndReport\x122\n" +
@@ -1553,7 +1623,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x120\n" +
 	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x8b\x01\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"k\n" +
+	"\x12MoveProgressReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
+	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\x8b\x01\n" +
 	"\x11MoveFailureReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\x12\x1f\n" +
@@ -1609,7 +1682,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -1623,62 +1696,65 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Receipt)(nil),              // 9: umbra.ledger.Receipt
 	(*CheckpointReport)(nil),     // 10: umbra.ledger.CheckpointReport
 	(*ExitReport)(nil),           // 11: umbra.ledger.ExitReport
-	(*MoveFailureReport)(nil),    // 12: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 13: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 14: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 15: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 16: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 17: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 18: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 19: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 20: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 21: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 22: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 23: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 24: umbra.ledger.LimitStep
-	(*Replica)(nil),              // 25: umbra.ledger.Replica
+	(*MoveProgressReport)(nil),   // 12: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 13: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 14: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 15: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 16: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 17: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 18: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 19: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 20: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 21: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 22: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 23: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 24: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 25: umbra.ledger.LimitStep
+	(*Replica)(nil),              // 26: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	20, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	21, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
 	11, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	12, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	13, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	14, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	15, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	13, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	14, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	15, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	16, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
 	7,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
 	5,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
 	6,  // 11: umbra.ledger.Report.storage:type_name -> umbra.ledger.StorageReport
 	4,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	3,  // 13: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	1,  // 14: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 15: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 16: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 17: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	21, // 18: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	9,  // 19: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	22, // 20: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 21: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	21, // 22: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	9,  // 23: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	23, // 24: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	22, // 25: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 26: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	16, // 27: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	24, // 28: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	21, // 29: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	17, // 30: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	19, // 31: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	21, // 32: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	17, // 33: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	25, // 34: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	12, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	3,  // 14: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	1,  // 15: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 16: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 17: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 18: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	22, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	9,  // 20: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	23, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 22: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	22, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	9,  // 24: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	24, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	23, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 27: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 28: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	17, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	25, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	22, // 31: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 32: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	20, // 33: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	22, // 34: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 35: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	26, // 36: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1699,6 +1775,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Disk)(nil),
 		(*Report_Storage)(nil),
 		(*Report_RestoreWait)(nil),
+		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
 	}
 	type x struct{}
@@ -1707,7 +1784,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
