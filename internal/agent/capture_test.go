@@ -10,10 +10,13 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -30,6 +33,7 @@ type scriptedProgram struct {
 	isConsistent bool
 	declared     []*umbrav1.Output
 	declaredErr  error
+	onCopy       func()
 }
 
 func (p *scriptedProgram) Start(context.Context, driver.Job) (driver.Instance, error) { return p, nil }
@@ -43,8 +47,9 @@ func (p *scriptedProgram) Pause(context.Context, int64) (staged []*umbrav1.Outpu
 	return staged, nil
 }
 
-func (p *scriptedProgram) StageDeclaredOutputs(context.Context) ([]*umbrav1.Output, error) {
-	return p.declared, p.declaredErr
+func (p *scriptedProgram) StageDeclaredOutputs(ctx context.Context) ([]*umbrav1.Output, error) {
+	p.onCopy()
+	return p.declared, errors.Join(p.declaredErr, ctx.Err())
 }
 
 type healthyDisk struct{}
@@ -52,14 +57,27 @@ type healthyDisk struct{}
 func (healthyDisk) CheckWrite() error { return nil }
 func (healthyDisk) DelaySync()        {}
 
-func startScriptedProgram(t *testing.T) *scriptedProgram {
-	p := &scriptedProgram{t: t, isConsistent: true}
-	a := &agent{Config: Config{DataDirectory: t.TempDir(), ExecDriver: p, Disk: healthyDisk{}, Logger: slog.New(slog.DiscardHandler)}}
+func newScriptedProgram(ctx context.Context, t *testing.T) *scriptedProgram {
+	p := &scriptedProgram{t: t, isConsistent: true, onCopy: func() {}}
+	a := &agent{ctx: ctx, startedAt: time.Now(), Config: Config{
+		DataDirectory: t.TempDir(), ExecDriver: p, Disk: healthyDisk{}, Logger: slog.New(slog.DiscardHandler), BeginWork: func(int64) func() { return func() {} },
+	}}
 	a.sensor, a.metrics = newSensor(a), require.Value(newMetrics(a))
-	c := require.Value(newCell(a, "p0-c0", "p0", nil))
-	c.close()
-	p.workspace = c.getWorkspace(1)
-	require.Value(p.workspace.startInstance(t.Context(), &ledgerpb.Task{Id: 1, Epoch: 1, Spec: &ledgerpb.Spec{Exec: &umbrav1.ExecJob{}}}))
+	a.exits, a.timers.changed = require.Value(openExitLog(a.DataDirectory, a.Disk)), wait.NewSignal()
+	p.workspace = require.Value(newCell(a, "p0-c0", "p0", nil)).getWorkspace(1)
+	return p
+}
+
+func newProgramTask() *ledgerpb.Task {
+	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{}, Power: 1, Duration: 1}
+	return &ledgerpb.Task{Id: 1, Epoch: 1, Status: ledgerpb.Status_STATUS_STARTED, Cell: "p0-c0", Spec: spec}
+}
+
+// startScriptedProgram starts an instance whose operations the test runs itself.
+func startScriptedProgram(t *testing.T) *scriptedProgram {
+	p := newScriptedProgram(t.Context(), t)
+	p.workspace.cell.close()
+	require.Value(p.workspace.startInstance(t.Context(), newProgramTask()))
 	return p
 }
 
@@ -140,6 +158,29 @@ func TestFailureWithoutACheckpointSavesNoWork(t *testing.T) {
 	const expected = "state= work=0 entries=[] added=0 ahead=0"
 	if actual := p.captureVersion(t.Context(), core.Operation{Purpose: core.PurposeResult, HasFailed: true}); actual != expected {
 		t.Errorf("result has %s, expected %s", actual, expected)
+	}
+}
+
+func TestShutdownSavesTheExitOfAJobWhoseOutputsAreBeingCopied(t *testing.T) {
+	ctx, shutDown := context.WithCancel(t.Context())
+	p := newScriptedProgram(ctx, t)
+	c := p.workspace.cell
+	p.onCopy = func() {
+		c.close()
+		shutDown()
+	}
+	object := &ledgerpb.Object{Id: 1, Replicas: []*ledgerpb.Replica{{Cell: c.name}}}
+	c.applyInput(func(now int64) {
+		c.core.ApplyUpdate(&agentpb.ScheduleUpdate{Full: true, Tasks: []*ledgerpb.Task{newProgramTask()}, Objects: []*ledgerpb.Object{object}})
+		c.core.EndSession(now)
+	})
+
+	c.applyInput(func(now int64) { c.core.NotifyExit(now, 1, 1, driver.Exit{}) })
+	<-ctx.Done()
+	c.agent.goroutines.Wait()
+
+	if exits := c.agent.exits.groupByCell()[c.name]; len(exits) != 1 || exits[0].Result == nil {
+		t.Errorf("saved exits = %v, expected one with a result", exits)
 	}
 }
 

@@ -180,7 +180,11 @@ func (c *cell) setReading(reading core.Reading) {
 }
 
 func (c *cell) StartOperation(operation *core.Operation) {
-	ctx, cancel := context.WithCancel(c.agent.ctx)
+	parent := c.agent.ctx
+	if operation.Kind == core.OperationCapture && operation.Purpose == core.PurposeResult {
+		parent = context.WithoutCancel(parent) // A shutdown waits for it, or else the job would run again.
+	}
+	ctx, cancel := context.WithCancel(parent)
 	c.cancels[operation] = cancel
 	c.agent.goroutines.Go(func() {
 		defer cancel()
@@ -190,7 +194,7 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		c.recordOperation(ctx, operation, result, time.Since(startedAt))
 		c.applyInput(func(now int64) {
 			delete(c.cancels, operation)
-			if c.agent.ctx.Err() == nil {
+			if parent.Err() == nil {
 				c.core.CompleteOperation(now, operation, result)
 			}
 		})

@@ -1,10 +1,12 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -75,6 +77,20 @@ func TestTimeoutThatFindsTheJobEndedYieldsToItsExit(t *testing.T) {
 	h.notifyEnd()
 	h.capture(core.PurposeResult)
 	h.expectSuccess()
+}
+
+func TestExitSurvivesACrashBeforeItsResultIsStored(t *testing.T) {
+	h := newHarness(t)
+	h.startLimitedProgram()
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.elapse(second)
+
+	var violation error
+	if h.savedExits[1] == nil {
+		violation = errors.New("the exit is not saved while its result is being captured")
+	}
+	require.ExpectedFailure(t, "crash-while-storing-result", violation)
 }
 
 func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {
