@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 )
 
 // getLogDirectory returns the directory, which need not exist, with the logs of one
@@ -30,7 +32,7 @@ func (c *cell) keepOrphanedLogs() {
 		if _, err := os.Stat(job.ScratchDirectory); err != nil || parseErr != nil {
 			continue
 		}
-		if err := c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job)); err != nil {
+		if err := errors.Join(joblog.MarkCrash(getLogDirectory(job)), c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job))); err != nil {
 			c.agent.Logger.Warn("keep logs", "cell", c.name, "id", id, "error", err)
 		}
 	}

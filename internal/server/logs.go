@@ -95,8 +95,14 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 		if r.follow {
 			pollCount = logPollsPerQuery
 		}
-		if ledger.IsStarted(task) && r.relayInstance(ctx, object, task.Cell, task.Epoch, task.Epoch, pollCount) == nil {
-			return false, nil
+		var instanceErr error
+		if ledger.IsStarted(task) {
+			if _, instanceErr = r.relayInstance(ctx, object, task.Cell, task.Epoch, task.Epoch, pollCount); instanceErr == nil {
+				return false, nil
+			}
+			if !r.follow && r.hasInstanceEnded(ctx, task) {
+				return r.relayAvailable(ctx)
+			}
 		}
 		if ledger.CompareVersions(object.Content, r.relayedContent) > 0 {
 			// A newer version may follow an instance whose unsaved logs this record does not name yet.
@@ -104,6 +110,10 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 			if err == nil {
 				r.relayedContent = object.Content
 			}
+		}
+		// An instance that has not started yet has no logs.
+		if err == nil && !r.follow && instanceErr != nil && !errors.Is(instanceErr, checkpoint.ErrNotFound) {
+			err = r.sendLoss("any logs of epoch %d after its last checkpoint are only on cell %s, which does not serve them now: %v", task.Epoch, task.Cell, instanceErr)
 		}
 	}
 	isFinished = ledger.IsFinished(task)
@@ -113,12 +123,22 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 	return isFinished, err
 }
 
+// hasInstanceEnded reports whether the ledger no longer shows the instance of task, an earlier record.
+func (r *logRelay) hasInstanceEnded(ctx context.Context, task *ledgerpb.Task) bool {
+	latest, _, err := r.findTaskData(ctx, r.key)
+	return err == nil && (!ledger.IsStarted(latest) || latest.Epoch != task.Epoch)
+}
+
+func (r *logRelay) sendLoss(format string, arguments ...any) error {
+	return r.stream.Send(&umbrav1.ReadLogsResponse{Loss: fmt.Sprintf(format, arguments...)})
+}
+
 // relayInstance sends the logs that a cell has of the instance with the given epoch,
-// up to those of lastEpoch, and looks for more pollCount-1 times.
-func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch, lastEpoch uint64, pollCount int) error {
+// up to those of lastEpoch, and looks for more pollCount-1 times. hasCrashed is that of joblog.HasCrashed.
+func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch, lastEpoch uint64, pollCount int) (hasCrashed bool, _ error) {
 	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, peer.RelayPriority)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer tree.Close()
 	for range pollCount {
@@ -130,11 +150,11 @@ func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell
 			err = r.relaySegments(tree, "", fileSizes, lastEpoch)
 		}
 		if err != nil || pollCount == 1 {
-			return err
+			return joblog.HasCrashed(fileSizes, epoch), err
 		}
 		wait.Sleep(ctx, logPollInterval)
 	}
-	return nil
+	return false, nil
 }
 
 func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
@@ -166,7 +186,7 @@ func (r *logRelay) relaySegment(tree *checkpoint.RemoteTree, prefix string, segm
 		sentOffset = cursor.position.Offset
 	}
 	offset := max(sentOffset, segment.Start.Offset)
-	return tree.ReadFile(prefix+segment.FileName(), offset-segment.Start.Offset, func(data []byte) error {
+	sendData := func(data []byte) error {
 		droppedBytes := offset - sentOffset
 		offset += int64(len(data))
 		sentOffset, cursor.position = offset, joblog.Position{Epoch: segment.Start.Epoch, Offset: offset}
@@ -174,7 +194,24 @@ func (r *logRelay) relaySegment(tree *checkpoint.RemoteTree, prefix string, segm
 			Stream: cursor.stream, Data: bytes.Clone(data), DroppedBytes: droppedBytes,
 			End: &umbrav1.LogPosition{Epoch: segment.Start.Epoch, Offset: offset},
 		})
-	})
+	}
+	if segment.Size > 0 {
+		err := tree.ReadFile(prefix+segment.FileName(), offset-segment.Start.Offset, sendData)
+		if !errors.Is(err, checkpoint.ErrNotFound) || !isRotatedOut(tree, prefix, segment) {
+			return err
+		}
+	}
+	if offset = segment.End().Offset; offset == sentOffset {
+		return nil
+	}
+	return sendData(nil)
+}
+
+// isRotatedOut reports whether the writer has dropped segment for later ones since it was listed.
+func isRotatedOut(tree *checkpoint.RemoteTree, prefix string, segment joblog.Segment) bool {
+	fileSizes, err := listFileSizes(tree, prefix)
+	segments := joblog.SelectSegments(segment.Stream, fileSizes)
+	return err == nil && len(segments) > 0 && segments[0].Start.Compare(segment.Start) > 0
 }
 
 // A cell may move an instance's logs into its store during a read, which then fails.
@@ -198,8 +235,7 @@ func (r *logRelay) relayUnsaved(ctx context.Context, task *ledgerpb.Task, object
 		if loss == "" {
 			continue
 		}
-		loss = fmt.Sprintf("any logs of epoch %d after its last checkpoint were only on cell %s, which %s", logs.Epoch, logs.Cell, loss)
-		if err := r.stream.Send(&umbrav1.ReadLogsResponse{Loss: loss}); err != nil {
+		if err := r.sendLoss("any logs of epoch %d after its last checkpoint were only on cell %s, which %s", logs.Epoch, logs.Cell, loss); err != nil {
 			return err
 		}
 	}
@@ -218,8 +254,10 @@ func (r *logRelay) relaySaved(ctx context.Context, task *ledgerpb.Task, object *
 	case len(laterLogs) > 0:
 		cell, epoch = laterLogs[len(laterLogs)-1].Cell, laterLogs[len(laterLogs)-1].Epoch
 	}
-	if object.cells[cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && r.relayInstance(ctx, object, cell, epoch, lastEpoch, 1) == nil {
-		return nil
+	if object.cells[cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED {
+		if _, err := r.relayInstance(ctx, object, cell, epoch, lastEpoch, 1); err == nil {
+			return nil
+		}
 	}
 	return err
 }
@@ -246,8 +284,10 @@ func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs
 	}
 	var err error
 	for range maxUnsavedLogReads {
-		err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, logs.Epoch, 1)
-		if err == nil {
+		var hasCrashed bool
+		if hasCrashed, err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, logs.Epoch, 1); err == nil && hasCrashed {
+			return true, "crashed or lost power, so the last of them may be missing"
+		} else if err == nil {
 			return true, ""
 		}
 	}

@@ -413,7 +413,7 @@ class Client:
     ) -> Iterator[tuple[Literal["stdout", "stderr"], bytes]]:
         """Yield the pieces of a job's two output streams. With follow, continue until the task has finished.
 
-        Logs that were lost with a cell cause a warning.
+        Logs that were lost with a cell, or are no longer kept, cause a warning.
         """
         request = self._get_key(request_id) | {"follow": follow}
         for response in self._transport.stream("OutputService/ReadLogs", lambda: request, TRANSFER_SILENCE_SECONDS):
@@ -422,4 +422,6 @@ class Client:
             if "stream" in response:
                 name: Literal["stdout", "stderr"] = "stdout" if response["stream"] == "LOG_STREAM_STDOUT" else "stderr"
                 request[f"{name}Position"] = response.get("end")
+                if "droppedBytes" in response:
+                    warnings.warn(f"{response['droppedBytes']} bytes of {name} are no longer kept", stacklevel=2)
                 yield name, b64decode(response.get("data", ""))

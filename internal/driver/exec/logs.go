@@ -60,9 +60,12 @@ func (p *logPipe) copyAvailable(descriptor uintptr) (hasEnded bool) {
 	}
 }
 
-// drain stores everything that a stopped job has written.
+// drain stores everything that a stopped job has written, or marks it as missing.
 func (p *logPipe) drain() {
 	_ = p.raw.Control(func(descriptor uintptr) { p.copyAvailable(descriptor) }) // fails only after close
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = p.writer.MarkGap() // fails only on a disk that cannot store a version either
 }
 
 // writeNotice adds the driver's own text to the stream.

@@ -38,8 +38,8 @@ func (t jobTest) setDegraded(cell string, isDegraded bool) {
 // A receiver syncs neither the log files that it restores nor those that it writes, so a power loss may drop any of them.
 func testLogsAfterPowerLoss(t jobTest) {
 	tests := []struct{ requestID, lastCommand, droppedFile, expected string }{
-		{"running-without-restored", "sleep 600", "stdout.1.0", "epoch 1\nepoch 2\nepoch 3\n"},
-		{"finished-without-restored", "exit", "stdout.1.0", "epoch 1\nepoch 2\nepoch 3\n"},
+		{"running-without-restored", "sleep 600", "stdout.1.0", "epoch 1\nepoch 2\n[lost]\nepoch 3\n"},
+		{"finished-without-restored", "exit", "stdout.1.0", "epoch 1\nepoch 2\n[lost]\nepoch 3\n"},
 		{"finished-without-any", "exit", "*", "epoch 1\n[lost]\nepoch 3\n"},
 	}
 	for _, test := range tests {

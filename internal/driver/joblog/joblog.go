@@ -74,6 +74,37 @@ func HasEpoch(fileSizes map[string]int64, epoch uint64) bool {
 	return slices.ContainsFunc(SelectSegments(Stdout, fileSizes), func(segment Segment) bool { return segment.Start.Epoch == epoch })
 }
 
+func getCrashMarkerName(epoch uint64) string { return fmt.Sprint("crashed.", epoch) }
+
+// MarkCrash records that the last instance of directory has ended together with its agent. Its
+// last lines may have been in a pipe, or in a page cache that has lost power.
+func MarkCrash(directory string) error {
+	segments, err := listSegments(directory, Stdout)
+	if len(segments) == 0 {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, getCrashMarkerName(segments[len(segments)-1].Start.Epoch)), nil, 0o600)
+}
+
+// HasCrashed reports whether MarkCrash was called for the instance with epoch.
+func HasCrashed(fileSizes map[string]int64, epoch uint64) bool {
+	_, exists := fileSizes[getCrashMarkerName(epoch)]
+	return exists
+}
+
+func listSegments(directory, stream string) ([]Segment, error) {
+	entries, err := os.ReadDir(directory)
+	fileSizes := map[string]int64{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		fileSizes[entry.Name()] = info.Size()
+	}
+	return SelectSegments(stream, fileSizes), err
+}
+
 // Writer appends to one stream. It is not safe for concurrent use.
 type Writer struct {
 	directory string
@@ -86,19 +117,11 @@ type Writer struct {
 // NewWriter continues stream in directory under a new epoch, with an empty segment.
 // After a failed start of the same instance, it continues after what that wrote.
 func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
-	entries, err := os.ReadDir(directory)
+	segments, err := listSegments(directory, stream)
 	if err != nil {
 		return nil, err
 	}
-	fileSizes := map[string]int64{}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return nil, err
-		}
-		fileSizes[entry.Name()] = info.Size()
-	}
-	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: SelectSegments(stream, fileSizes)}
+	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: segments}
 	if count := len(w.segments); count > 0 && w.segments[count-1].Start.Epoch == epoch {
 		w.position = w.segments[count-1].End()
 	}
@@ -113,11 +136,19 @@ func (w *Writer) Write(data []byte) (int, error) {
 		count, err := w.appendToSegment(remaining)
 		if err != nil {
 			w.position.Offset = endOffset
-			return len(data) - len(remaining), errors.Join(err, w.Close())
+			return len(data) - len(remaining), errors.Join(err, w.Close(), w.MarkGap())
 		}
 		remaining = remaining[count:]
 	}
 	return len(data), nil
+}
+
+// MarkGap ends the stream with an empty segment if its last bytes could not be stored, so that a reader learns of them.
+func (w *Writer) MarkGap() error {
+	if count := len(w.segments); count > 0 && w.segments[count-1].End() == w.position {
+		return nil
+	}
+	return errors.Join(w.startSegment(), w.Close())
 }
 
 func (w *Writer) appendToSegment(data []byte) (int, error) {
@@ -137,8 +168,14 @@ func (w *Writer) appendToSegment(data []byte) (int, error) {
 }
 
 func (w *Writer) startSegment() error {
-	if count := len(w.segments); count > 0 && w.segments[count-1].Start == w.position {
-		w.segments = w.segments[:count-1] // It is empty, and is opened again.
+	segment := Segment{Stream: w.stream, Start: w.position}
+	path := filepath.Join(w.directory, segment.FileName())
+	// An empty segment is reused, or else failed writes would displace the segments with data.
+	if index := len(w.segments) - 1; index >= 0 && w.segments[index].Size == 0 && w.segments[index].Start.Epoch == w.position.Epoch {
+		if err := os.Rename(filepath.Join(w.directory, w.segments[index].FileName()), path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		w.segments = w.segments[:index]
 	}
 	var keptBytes int64
 	for _, segment := range w.segments {
@@ -151,8 +188,7 @@ func (w *Writer) startSegment() error {
 		keptBytes -= w.segments[0].Size
 		w.segments = w.segments[1:]
 	}
-	segment := Segment{Stream: w.stream, Start: w.position}
-	file, err := os.OpenFile(filepath.Join(w.directory, segment.FileName()), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
