@@ -85,6 +85,7 @@ func TestRequeueResumesOnlyFromAStateThatCoversTheOutputs(t *testing.T) {
 		expectedWork                   int64
 	}{
 		"outputs of the state":        {stateTree: "state", outputCount: 2, expectedWork: 1e9},
+		"an output after the state":   {stateTree: "state", outputCount: 2, outputsAheadCount: 1, isRefused: true},
 		"outputs without a state":     {outputCount: 2, isRefused: true},
 		"neither outputs nor a state": {},
 	} {
