@@ -832,8 +832,10 @@ type Cancellation struct {
 	// 0 while a matching task may be unfinished.
 	FinishedAt     int64  `protobuf:"varint,7,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
 	CancelledCount uint64 `protobuf:"varint,8,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, it covers no task that was submitted or requeued after this time.
+	RequestedAt   int64 `protobuf:"varint,9,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cancellation) Reset() {
@@ -918,6 +920,13 @@ func (x *Cancellation) GetFinishedAt() int64 {
 func (x *Cancellation) GetCancelledCount() uint64 {
 	if x != nil {
 		return x.CancelledCount
+	}
+	return 0
+}
+
+func (x *Cancellation) GetRequestedAt() int64 {
+	if x != nil {
+		return x.RequestedAt
 	}
 	return 0
 }
@@ -4218,7 +4227,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12!\n" +
 	"\fmax_duration\x18\x03 \x01(\x03R\vmaxDuration\x12\x1f\n" +
 	"\vmay_overrun\x18\x04 \x01(\bR\n" +
-	"mayOverrun\"\x85\x02\n" +
+	"mayOverrun\"\xa8\x02\n" +
 	"\fCancellation\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -4229,7 +4238,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"started_at\x18\x06 \x01(\x03R\tstartedAt\x12\x1f\n" +
 	"\vfinished_at\x18\a \x01(\x03R\n" +
 	"finishedAt\x12'\n" +
-	"\x0fcancelled_count\x18\b \x01(\x04R\x0ecancelledCount\"=\n" +
+	"\x0fcancelled_count\x18\b \x01(\x04R\x0ecancelledCount\x12!\n" +
+	"\frequested_at\x18\t \x01(\x03R\vrequestedAt\"=\n" +
 	"\n" +
 	"Ciphertext\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +

@@ -647,6 +647,11 @@ func (m *Cancellation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedAt))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CancelledCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancelledCount))
 		i--
@@ -3731,6 +3736,9 @@ func (m *Cancellation) SizeVT() (n int) {
 	if m.CancelledCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CancelledCount))
 	}
+	if m.RequestedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6714,6 +6722,25 @@ func (m *Cancellation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CancelledCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedAt", wireType)
+			}
+			m.RequestedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
