@@ -1,8 +1,9 @@
 """Client for the Umbra scheduler. Start with Client.from_config."""
 
-from umbra._client import Client, Watch
+from umbra._client import Client
 from umbra._model import CheckpointMode, Decision, Outcome, Priority, Reason, Task, TaskSpec, TaskState, Window
 from umbra._transport import UmbraError
+from umbra._watch import Watch
 
 __all__ = [
     "CheckpointMode",

@@ -8,6 +8,10 @@ from umbra._transport import Transport, UmbraError, encode_message
 
 MAX_BATCH_REQUESTS = 256
 MAX_BATCH_BYTES = 1 << 20
+MIN_SILENCE_SECONDS = 2
+# A request is silent while it, and those beside it, cross the link.
+SLOW_LINK_BYTES_PER_SECOND = 32_000
+REDACTED_VALUE = "[redacted]"
 # The Connect name of each gRPC status code, by number.
 ERROR_CODES = """ok canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
     resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
@@ -27,13 +31,13 @@ def order_by_dependencies(specs: Mapping[str, TaskSpec]) -> tuple[list[str], lis
     return [request_id for request_id in specs if not edges[request_id]], dependent_ids
 
 
-def split_into_batches(requests: Iterable[Message]) -> Iterator[list[Message]]:
+def split_into_batches(requests: Iterable[Message], max_count: int = MAX_BATCH_REQUESTS) -> Iterator[list[Message]]:
     batch: list[Message] = []
     batch_bytes = 0
     for request in requests:
         batch.append(request)
         batch_bytes += len(encode_message(request))
-        if len(batch) == MAX_BATCH_REQUESTS or batch_bytes >= MAX_BATCH_BYTES:
+        if len(batch) == max_count or batch_bytes >= MAX_BATCH_BYTES:
             yield batch
             batch, batch_bytes = [], 0
     if batch:
@@ -43,11 +47,17 @@ def split_into_batches(requests: Iterable[Message]) -> Iterator[list[Message]]:
 def parse_result(request: Message, result: Message) -> Task | UmbraError:
     if code := result.get("errorCode"):
         return UmbraError(ERROR_CODES[code], result.get("errorMessage", ""))
-    return Task.from_message(result["task"] | {"spec": request["spec"]})
+    spec = request["spec"]
+    if secrets := spec.get("exec", {}).get("secrets"):
+        spec = spec | {"exec": spec["exec"] | {"secrets": dict.fromkeys(secrets, REDACTED_VALUE)}}
+    return Task.from_message(result["task"] | {"spec": spec})
 
 
-def submit_batch(transport: Transport, requests: list[Message]) -> list[Task | UmbraError]:
-    """Return each request's task or final error, in order. Only requests with a retryable error are sent again."""
+def submit_batch(transport: Transport, requests: list[Message], concurrency: int = 1) -> list[Task | UmbraError]:
+    """Return each request's task or final error, in order. Only requests with a retryable error are sent again.
+
+    concurrency is the number of batches that share the link.
+    """
     results: dict[int, Task | UmbraError] = {}
 
     def list_unanswered_indexes() -> list[int]:
@@ -64,9 +74,20 @@ def submit_batch(transport: Transport, requests: list[Message]) -> list[Task | U
         if retryable_error:
             raise retryable_error
 
-    transport.call_until_complete(
-        "TaskService/SubmitTaskBatch",
-        lambda: {"requests": [requests[index] for index in list_unanswered_indexes()]},
-        record_results,
-    )
+    request_bytes = len(encode_message({"requests": requests}))
+    try:
+        transport.call_until_complete(
+            "TaskService/SubmitTaskBatch",
+            lambda: {"requests": [requests[index] for index in list_unanswered_indexes()]},
+            record_results,
+            MIN_SILENCE_SECONDS + concurrency * request_bytes / SLOW_LINK_BYTES_PER_SECOND,
+        )
+    except UmbraError as error:
+        if error.code != "invalid_argument":
+            raise
+        # The server refuses a whole batch if it cannot decode one request.
+        if not (half := len(requests) // 2):
+            return [error]
+        first_results = submit_batch(transport, requests[:half], concurrency)
+        return first_results + submit_batch(transport, requests[half:], concurrency)
     return [results[index] for index in range(len(requests))]

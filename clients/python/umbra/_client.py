@@ -1,11 +1,13 @@
 """The public client."""
 
+import hashlib
 import json
+import math
 import os
 import time
 import warnings
 from base64 import b64decode
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from itertools import chain
@@ -29,12 +31,12 @@ from umbra._model import (
 from umbra._transfer import (
     TRANSFER_SILENCE_SECONDS,
     ProgressCallback,
-    download_output,
-    resolve_output_path,
+    download_files,
     upload_directory,
     upload_file,
 )
 from umbra._transport import Transport, UmbraError
+from umbra._watch import Watch
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -46,57 +48,42 @@ MAX_WATCHED_IDS = 100
 PAGE_SIZE = 1000
 # A server answers a call about many tasks only when it has handled them all.
 BULK_SILENCE_SECONDS = 20
-# A server sends an empty response on an idle watch about once a second.
-WATCH_SILENCE_SECONDS = 3
+MAX_FILE_NAME_BYTES = 255
 
 
 def map_concurrently(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+    """Return the results in order. No call begins after one has failed."""
+    errors: list[Exception] = []
+
+    def call_function(item: Item) -> Result:
+        if errors:
+            raise errors[0]
+        try:
+            return function(item)
+        except Exception as error:
+            errors.append(error)
+            raise
+
     executor = ThreadPoolExecutor(MAX_CONCURRENT_CALLS)
     try:
-        return list(executor.map(function, items))
+        return list(executor.map(call_function, items))
     finally:
         executor.shutdown(cancel_futures=True)
 
 
-class Watch:
-    """The changes to tasks since the watch began, in order and without gaps, across server failures.
+def format_directory_name(request_id: str) -> str:
+    """Escape request_id. A name that would be too long ends in "%-", which no other has, and the ID's digest."""
+    name = quote(request_id, safe="") if request_id.strip(".") else request_id.replace(".", "%2E")
+    suffix = f"%-{hashlib.sha256(request_id.encode()).hexdigest()}"
+    return name if len(name) <= MAX_FILE_NAME_BYTES else name[: MAX_FILE_NAME_BYTES - len(suffix)] + suffix
 
-    An expired cursor raises an UmbraError with the code "out_of_range". Iterate once, and close it or use `with`.
-    """
 
-    def __init__(self, transport: Transport, task_filter: Message, cursor: str) -> None:
-        self.cursor = cursor
-        """Where a later watch resumes. It covers only changes that the iteration has already returned."""
-        self._responses: Generator[Message, None, None] = transport.stream(
-            "TaskService/WatchTasks", lambda: {"filter": task_filter, "cursor": self.cursor}, WATCH_SILENCE_SECONDS
-        )
-        if not cursor:
-            self.cursor = next(self._responses)["cursor"]
-
-    def iterate_batches(self) -> Iterator[list[Task]]:
-        """Yield the changes of each response, and an empty list about once a second while there are none."""
-        for response in self._responses:
-            yield [
-                Task.from_message(task) for commit in response.get("commits", []) for task in commit.get("tasks", [])
-            ]
-            self.cursor = response["cursor"]
-
-    def __iter__(self) -> Iterator[Task]:
-        for batch in self.iterate_batches():
-            yield from batch
-
-    def close(self) -> None:
-        self._responses.close()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
+def compute_deadline(timeout: float | None) -> float:
+    return math.inf if timeout is None else time.monotonic() + timeout
 
 
 class Client:
-    """Calls a cluster for one tenant. It is safe to share between threads.
+    """Calls a cluster for one tenant. It is safe to share between threads, and to use after a fork.
 
     Every call fails over among the servers, and is retried for retry_timeout seconds while the cluster is
     unavailable. Other failures raise UmbraError at once. tenant is needed only with an operator's token.
@@ -150,13 +137,20 @@ class Client:
         if the cluster stays unavailable. Calling it again with the same specs is safe.
         """
 
-        def make_batches(request_ids: list[str]) -> Iterator[list[Message]]:
-            return split_into_batches(self._get_key(key) | {"spec": specs[key].to_message()} for key in request_ids)
+        def make_batches(request_ids: list[str]) -> list[list[Message]]:
+            requests = (self._get_key(key) | {"spec": specs[key].to_message()} for key in request_ids)
+            return list(split_into_batches(requests))
 
         independent_ids, dependent_ids = order_by_dependencies(specs)
-        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch), make_batches(independent_ids))
-        batches += [submit_batch(self._transport, batch) for batch in make_batches(dependent_ids)]
+        # A value that JSON cannot hold raises here, before any task is submitted.
+        independent_batches, dependent_batches = make_batches(independent_ids), make_batches(dependent_ids)
+        concurrency = min(len(independent_batches), MAX_CONCURRENT_CALLS)
+        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch, concurrency), independent_batches)
+        batches += [submit_batch(self._transport, batch) for batch in dependent_batches]
         results = dict(zip(independent_ids + dependent_ids, chain.from_iterable(batches), strict=True))
+        # A batch's results omit the spec, which an update or a requeue may have changed.
+        changed_ids = [key for key, task in results.items() if isinstance(task, Task) and task.decision.version > 1]
+        results |= zip(changed_ids, map_concurrently(self.get_task, changed_ids), strict=True)
         return {request_id: results[request_id] for request_id in specs}
 
     def submit_array(self, request_id: str, spec: TaskSpec, size: int) -> list[str]:
@@ -249,14 +243,21 @@ class Client:
         task_filter |= {"states": list_strings("states", states), "outcomes": list_strings("outcomes", outcomes)}
         return self._list_matching_tasks(task_filter | ({"group": group} if group else {}))
 
-    def _list_matching_tasks(self, task_filter: Message) -> Iterator[Task]:
+    def _list_matching_tasks(self, task_filter: Message, deadline: float = math.inf) -> Iterator[Task]:
         page_token = ""
         while True:
             request = {"filter": task_filter, "pageSize": PAGE_SIZE, "pageToken": page_token}
-            page = self._transport.call("TaskService/ListTasks", request)
+            page = self._transport.call("TaskService/ListTasks", request, deadline=deadline)
             yield from map(Task.from_message, page.get("tasks", []))
             if not (page_token := page.get("nextPageToken", "")):
                 return
+
+    def _list_request_ids(self, group: str, labels: Mapping[str, str] | None, deadline: float = math.inf) -> list[str]:
+        """Return the request IDs of the matching tasks, of which there must be one."""
+        task_filter = {"tenant": self._tenant, "labels": dict(labels or {})} | ({"group": group} if group else {})
+        if not (request_ids := [task.request_id for task in self._list_matching_tasks(task_filter, deadline)]):
+            raise UmbraError("not_found", f"no task has group={group!r} and labels={labels!r}")
+        return request_ids
 
     def watch(
         self, *, request_ids: Sequence[str] = (), labels: Mapping[str, str] | None = None, cursor: str = ""
@@ -280,23 +281,31 @@ class Client:
     ) -> dict[str, Task]:
         """Return the tasks once all have finished, or raise TimeoutError after timeout seconds.
 
-        on_change receives each task's present state and then each newer one, in order.
+        on_change receives each task's present state and then each newer one, in order. A task that is requeued
+        meanwhile is unfinished again.
         """
-        start_time, unfinished_ids = time.monotonic(), set(list_strings("request_ids", request_ids))
+        return self._wait_until(list_strings("request_ids", request_ids), compute_deadline(timeout), on_change)
+
+    def _wait_until(
+        self, request_ids: list[str], deadline: float, on_change: Callable[[Task], None] | None
+    ) -> dict[str, Task]:
+        unfinished_ids = set(request_ids)
         latest: dict[str, Task] = {}
-        for batch in self._follow_tasks(unfinished_ids):
+        for batch in self._follow_tasks(list(unfinished_ids), unfinished_ids, deadline):
             for task in batch:
                 previous = latest.get(task.request_id)
-                if task.request_id in unfinished_ids and (previous is None or task.revision > previous.revision):
+                if task.revision > previous.revision if previous else task.request_id in unfinished_ids:
                     latest[task.request_id] = task
                     if task.state.is_final:
-                        unfinished_ids.remove(task.request_id)
+                        unfinished_ids.discard(task.request_id)
+                    else:
+                        unfinished_ids.add(task.request_id)
                     if on_change:
                         on_change(task)
             if not unfinished_ids:
                 break
-            if timeout is not None and time.monotonic() - start_time > timeout:
-                raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after {timeout} s")
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after the timeout")
         return {request_id: latest[request_id] for request_id in request_ids}
 
     def wait_all(
@@ -308,31 +317,43 @@ class Client:
         on_change: Callable[[Task], None] | None = None,
     ) -> dict[str, Task]:
         """Call wait_many for the tasks that match group and labels now. It raises UmbraError if there is none."""
-        if not (request_ids := [task.request_id for task in self.list_tasks(group=group, labels=labels)]):
-            raise UmbraError("not_found", f"no task has group={group!r} and labels={labels!r}")
-        return self.wait_many(request_ids, timeout=timeout, on_change=on_change)
+        deadline = compute_deadline(timeout)
+        return self._wait_until(self._list_request_ids(group, labels, deadline), deadline, on_change)
 
-    def _follow_tasks(self, request_ids: set[str]) -> Iterator[list[Task]]:
+    def _follow_tasks(self, request_ids: list[str], unfinished_ids: set[str], deadline: float) -> Iterator[list[Task]]:
         """Yield the tasks' present states and then their changes, and start again if the cursor expires."""
+        task_filter = {"tenant": self._tenant, "requestIds": request_ids if len(request_ids) <= MAX_WATCHED_IDS else []}
         while True:
             try:
-                with self.watch(request_ids=list(request_ids) if len(request_ids) <= MAX_WATCHED_IDS else ()) as watch:
+                with Watch(self._transport, task_filter, "", deadline) as watch:
                     # The reads follow the first cursor, so no change falls between them and the watch.
-                    yield self._read_tasks(list(request_ids))
+                    yield self._read_tasks(request_ids, unfinished_ids, deadline)
                     yield from watch.iterate_batches()
             except UmbraError as error:
                 if error.code != "out_of_range":
                     raise
 
-    def _read_tasks(self, request_ids: list[str]) -> list[Task]:
+    def _read_tasks(self, request_ids: list[str], unfinished_ids: set[str], deadline: float) -> list[Task]:
         """Return the tasks in any order. A list needs every shard, so a few tasks are read one by one."""
+
+        def read_task(request_id: str) -> list[Task]:
+            try:
+                response = self._transport.call("TaskService/GetTask", self._get_key(request_id), deadline=deadline)
+            except UmbraError as error:
+                if error.code == "not_found" and request_id not in unfinished_ids:
+                    return []  # Its retention has ended.
+                raise
+            return [Task.from_message(response["task"])]
+
         tasks: list[Task] = []
         if len(request_ids) > MAX_WATCHED_IDS:
+            # GetTask refuses an operator's token without a tenant, for which a list and a watch mix all tenants' tasks.
+            tasks += read_task(request_ids[0])
             for start in range(0, len(request_ids), PAGE_SIZE):
-                tasks += self._list_matching_tasks(
-                    {"tenant": self._tenant, "requestIds": request_ids[start : start + PAGE_SIZE]}
-                )
-        return tasks + map_concurrently(self.get_task, set(request_ids) - {task.request_id for task in tasks})
+                task_filter = {"tenant": self._tenant, "requestIds": request_ids[start : start + PAGE_SIZE]}
+                tasks += self._list_matching_tasks(task_filter, deadline)
+        unread_ids = set(request_ids) - {task.request_id for task in tasks}
+        return [*tasks, *chain.from_iterable(map_concurrently(read_task, unread_ids))]
 
     def get_cell(self, cell: str) -> Message:
         """Return the API's JSON of a cell. This and the other calls on cells need an operator's token."""
@@ -392,20 +413,20 @@ class Client:
         """
         key = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
         sizes = self.list_outputs(request_id, checkpoint_state=checkpoint_state)
-        paths = {name: resolve_output_path(Path(directory), name) for name in sizes}
-        map_concurrently(lambda name: download_output(self._transport, key, name, sizes[name], paths[name]), sizes)
-        return list(paths.values())
+        return download_files(self._transport, key, sizes, Path(directory))
 
     def download_all_outputs(
         self, directory: StrPath, *, group: str = "", labels: Mapping[str, str] | None = None
     ) -> dict[str, list[Path]]:
-        """Call download_outputs for each matching task, into a directory named after its URL-encoded request ID."""
+        """Call download_outputs for each matching task, into a directory named after its URL-encoded request ID.
+
+        It raises UmbraError if no task matches.
+        """
 
         def download_task(request_id: str) -> list[Path]:
-            name = quote(request_id, safe="") if request_id.strip(".") else request_id.replace(".", "%2E")
-            return self.download_outputs(request_id, Path(directory, name))
+            return self.download_outputs(request_id, Path(directory, format_directory_name(request_id)))
 
-        request_ids = [task.request_id for task in self.list_tasks(group=group, labels=labels)]
+        request_ids = self._list_request_ids(group, labels)
         return dict(zip(request_ids, map_concurrently(download_task, request_ids), strict=True))
 
     def read_logs(

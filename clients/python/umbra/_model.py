@@ -83,6 +83,7 @@ class TaskSpec:
     """A job and its needs. It has either a command or synthetic=True.
 
     A time given as a timedelta counts from the creation of the spec, so submitting one spec again is a retry.
+    dataclasses.replace creates a new spec. A spec keeps its own copy of each list and mapping.
     """
 
     power_watts: float
@@ -122,9 +123,13 @@ class TaskSpec:
     """The request IDs of tasks of the group that must succeed first."""
     input_tasks: Sequence[str] = ()
     """Like depends_on, and the job finds the outputs of each in /umbra/inputs/ID/."""
-    _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), repr=False, compare=False)
+    _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
+        for name in ("command", "platforms", "cells", "output_paths", "depends_on", "input_tasks"):
+            object.__setattr__(self, name, list_strings(name, getattr(self, name)))
+        for name in ("env", "secrets", "labels", "inputs"):
+            object.__setattr__(self, name, dict(getattr(self, name)))
         if self.synthetic == bool(self.command):
             raise ValueError("a TaskSpec needs either command or synthetic=True")
         if (self.env or self.secrets) if self.synthetic else self.dirty_fraction is not None:

@@ -4,10 +4,13 @@ import hashlib
 import json
 import tarfile
 import tempfile
+import time
 from base64 import b64decode, b64encode
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
+from umbra._batch import split_into_batches
 from umbra._lock import hold_lock_file
 from umbra._model import Message, omit_unset
 from umbra._transport import Transport, UmbraError
@@ -15,7 +18,11 @@ from umbra._transport import Transport, UmbraError
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are done, and the total."""
 
-UPLOAD_PART_BYTES = 2 << 20
+MIN_PART_BYTES = 32 << 10
+MAX_PART_BYTES = 2 << 20
+# The size of a part adapts so that it takes about this long.
+PART_SECONDS = 2
+MAX_OUTPUT_RANGES = 10_000
 TRANSFER_SILENCE_SECONDS = 30
 # The answer to the last part of an upload waits for the whole file to be replicated.
 MIN_REPLICATION_BYTES_PER_SECOND = 1e6
@@ -44,10 +51,17 @@ def upload_file(
             replication_seconds = size / MIN_REPLICATION_BYTES_PER_SECOND if offset + len(part) == size else 0
             timeout = TRANSFER_SILENCE_SECONDS + replication_seconds
             request = key | {"offset": offset, "data": b64encode(part).decode()}
+            start_time = time.monotonic()
             response = transport.call("ArtifactService/UploadArtifact", request, timeout)
+            if (response["artifact"]["sha256"], response["artifact"].get("isDirectory", False)) != (
+                digest,
+                is_directory,
+            ):
+                raise UmbraError("already_exists", f"artifact {key['name']!r} was replaced during its upload")
+            growth = PART_SECONDS / max(time.monotonic() - start_time, PART_SECONDS / 4)
             offset = int(response.get("nextOffset", 0))
             file.seek(offset)
-            part_size = max(0, min(UPLOAD_PART_BYTES, size - offset))
+            part_size = max(0, min(max(MIN_PART_BYTES, int(len(part) * growth)), MAX_PART_BYTES, size - offset))
             if len(part := file.read(part_size)) < part_size:
                 raise OSError(f"{path} became shorter than {size} bytes during its upload")
             if on_progress:
@@ -62,58 +76,93 @@ def resolve_output_path(directory: Path, name: str) -> Path:
     return path
 
 
-def download_output(transport: Transport, key: Message, name: str, size: int, path: Path) -> None:
-    """Write an output to path, which appears only once it matches its digest.
+class FileDownload:
+    """One output, which gets its path only once it matches its digest."""
+
+    def __init__(self, key: Message, name: str, size: int, path: Path) -> None:
+        self.name, self._size, self._path = name, size, path
+        self._partial_path = path.with_name(format_hidden_name([key, name], "partial"))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self.offset = self._partial_path.stat().st_size if self._partial_path.exists() else 0
+        self._is_resumed = self.offset > 0
+        self.is_complete = False
+        if self.offset > size:
+            self._discard_content()
+
+    def _discard_content(self) -> None:
+        self._partial_path.unlink()
+        self.offset, self._is_resumed = 0, False
+
+    def append_data(self, data: bytes) -> None:
+        with self._partial_path.open("ab") as file:
+            self.offset += file.write(data)
+
+    def verify_content(self, expected_digest: str | None) -> None:
+        """Complete the file, or discard it if bytes from an earlier download may be wrong.
+
+        A server of release 0.1.0 sends no digest.
+        """
+        self._partial_path.touch()  # An empty output has no data.
+        actual_digest, actual_size, is_resumed = compute_sha256(self._partial_path), self.offset, self._is_resumed
+        if actual_size == self._size and (actual_digest == expected_digest if expected_digest else not is_resumed):
+            self._partial_path.replace(self._path)
+            self.is_complete = True
+            return
+        self._discard_content()
+        if not is_resumed:
+            raise UmbraError(
+                "data_loss",
+                f"the download of {self.name!r} has {actual_size} bytes and sha256 {actual_digest},"
+                f" expected {self._size} and {expected_digest}",
+            )
+
+
+def format_hidden_name(identity: object, suffix: str) -> str:
+    return f".umbra-{hashlib.sha256(json.dumps(identity).encode()).hexdigest()[:32]}.{suffix}"
+
+
+def download_files(transport: Transport, key: Message, sizes: dict[str, int], directory: Path) -> list[Path]:
+    """Write the outputs that sizes names below directory, and return their paths.
 
     It continues an earlier download, and waits for one that is in progress.
     """
-    identity = hashlib.sha256(json.dumps([key, name]).encode()).hexdigest()
-    partial_path = path.with_name(f".umbra-{identity[:32]}.partial")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with hold_lock_file(partial_path.with_suffix(".lock")):
-        if partial_path.exists():
-            if partial_path.stat().st_size <= size:
-                expected_digest = append_output(transport, key, name, partial_path)
-                if compute_sha256(partial_path) == expected_digest:
-                    partial_path.replace(path)
-                    return
-            partial_path.unlink()
-        expected_digest = append_output(transport, key, name, partial_path)
-        actual_digest, actual_size = compute_sha256(partial_path), partial_path.stat().st_size
-        # A server of release 0.1.0 sends no digest.
-        if actual_size != size or expected_digest not in (actual_digest, None):
-            partial_path.unlink()
-            raise UmbraError(
-                "data_loss",
-                f"the download of {name!r} has {actual_size} bytes and sha256 {actual_digest},"
-                f" expected {size} and {expected_digest}",
-            )
-        partial_path.replace(path)
+    if not (paths := {name: resolve_output_path(directory, name) for name in sizes}):
+        return []
+    directory.mkdir(parents=True, exist_ok=True)
+    with hold_lock_file(directory / format_hidden_name(key, "lock")):
+        files = {name: FileDownload(key, name, size, paths[name]) for name, size in sizes.items()}
+        while files:
+            # The server lists every output for each call, so a call reads many.
+            for batch in split_into_batches(({"name": name} for name in files), MAX_OUTPUT_RANGES):
+                pending = deque(files[entry["name"]] for entry in batch)
+                try:
+                    read_files(transport, key | {"includeSha256": True}, pending)
+                except UmbraError as error:
+                    if 'unknown field "includeSha256"' not in error.message:
+                        raise
+                    read_files(transport, key, pending)  # The server runs release 0.1.0.
+            files = {name: file for name, file in files.items() if not file.is_complete}
+    return list(paths.values())
 
 
-def append_output(transport: Transport, key: Message, name: str, path: Path) -> str | None:
-    """Append to path the part of an output that follows its present size, and return the whole output's digest."""
-    try:
-        return append_pieces(transport, key | {"includeSha256": True}, name, path)
-    except UmbraError as error:
-        if 'unknown field "includeSha256"' not in error.message:
-            raise
-    return append_pieces(transport, key, name, path)  # The server runs release 0.1.0.
+def read_files(transport: Transport, request: Message, pending: deque[FileDownload]) -> None:
+    """Read and verify each of pending, on one stream."""
 
+    def get_request() -> Message:
+        return request | {"ranges": [{"name": file.name, "offset": file.offset} for file in pending]}
 
-def append_pieces(transport: Transport, request: Message, name: str, path: Path) -> str | None:
-    digest = None
-    with path.open("ab") as file:
-
-        def get_request() -> Message:
-            return request | {"ranges": [{"name": name, "offset": file.tell()}]}
-
-        for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
-            if int(piece.get("offset", 0)) != file.tell():
-                raise UmbraError("internal", f"a piece of {name!r} does not start at offset {file.tell()}")
-            file.write(b64decode(piece.get("data", "")))
-            digest = piece.get("sha256")
-    return digest
+    for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
+        while piece["name"] != pending[0].name:
+            pending.popleft().verify_content(None)
+        file = pending[0]
+        if int(piece.get("offset", 0)) != file.offset:
+            raise UmbraError("internal", f"a piece of {file.name!r} does not start at offset {file.offset}")
+        if "sha256" in piece:
+            pending.popleft().verify_content(piece["sha256"])
+        else:
+            file.append_data(b64decode(piece.get("data", "")))
+    while pending:
+        pending.popleft().verify_content(None)
 
 
 def compute_sha256(path: Path) -> str:

@@ -1,14 +1,18 @@
 """Connect JSON over HTTP/1.1, with failover and retries."""
 
 import json
+import math
+import os
 import random
+import socket
 import ssl
 import struct
+import threading
 import time
 import uuid
 from collections import deque
 from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
@@ -21,6 +25,9 @@ MAX_BACKOFF_SECONDS = 1.0
 MAX_MESSAGE_BYTES = 256 << 20
 ENVELOPE_HEADER = struct.Struct(">BI")
 END_OF_STREAM_FLAG = 0x02
+# A call with a timeout above PROBE_TIMEOUT_SECONDS checks that its server is alive while it waits for the response.
+PROBE_INTERVAL_SECONDS = 2
+PROBE_TIMEOUT_SECONDS = 15
 
 
 class UmbraError(Exception):
@@ -77,8 +84,9 @@ class Server:
             connection.sock.settimeout(timeout)
             if self._revocations.is_revoked(read_server_identity(connection)):
                 raise CertificateError("unauthenticated", f"the certificate of {self._address} is revoked")
-            connection.request("POST", f"/umbra.v1.{method}", body, headers)
-            response = connection.getresponse()
+            with self._monitor_liveness(connection.sock) if timeout > PROBE_TIMEOUT_SECONDS else nullcontext():
+                connection.request("POST", f"/umbra.v1.{method}", body, headers)
+                response = connection.getresponse()
             if response.status != HTTPStatus.OK:
                 raise parse_error(response)
             yield response
@@ -95,6 +103,32 @@ class Server:
                 self._idle_connections.append(connection)
             else:
                 connection.close()
+
+    @contextmanager
+    def _monitor_liveness(self, call_socket: socket.socket) -> Iterator[None]:
+        """Shut down call_socket if the server stops answering on another connection."""
+        finished = threading.Event()
+
+        def probe_server() -> None:
+            probe = HTTPSConnection(self._address, context=self._tls_context, timeout=PROBE_TIMEOUT_SECONDS)
+            with duplicate, closing(probe):
+                try:
+                    while not finished.wait(PROBE_INTERVAL_SECONDS):
+                        probe.request("GET", "/healthz")
+                        probe.getresponse().read()
+                except (OSError, HTTPException):
+                    if not finished.is_set():
+                        with suppress(OSError):
+                            duplicate.shutdown(socket.SHUT_RDWR)
+
+        # The thread must touch neither the TLS state nor a descriptor that the caller may close.
+        duplicate = socket.fromfd(call_socket.fileno(), call_socket.family, call_socket.type)
+        duplicate.setblocking(False)  # The two descriptors share that mode.
+        threading.Thread(target=probe_server, daemon=True).start()
+        try:
+            yield
+        finally:
+            finished.set()
 
     def close(self) -> None:
         with suppress(IndexError):
@@ -123,27 +157,36 @@ def encode_message(message: Message) -> bytes:
 
 
 class Transport:
-    """Calls whichever server answers. It is safe to share between threads."""
+    """Calls whichever server answers. It is safe to share between threads, and to use after a fork."""
 
     def __init__(self, endpoints: Sequence[str], ca_file: Path, token: str, retry_timeout: float) -> None:
         if not endpoints:
             raise ValueError("endpoints is empty, expected the URL of each server")
         tls_context = ssl.create_default_context(cadata=ca_file.read_text(encoding="utf-8-sig"))
         tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
-        addresses = [parse_endpoint(endpoint) for endpoint in endpoints]
-        revocations = RevocationChecker(addresses, tls_context)
-        self._servers = [Server(address, tls_context, revocations) for address in addresses]
+        self._addresses, self._tls_context = [parse_endpoint(endpoint) for endpoint in endpoints], tls_context
+        self._servers_by_process: dict[int, list[Server]] = {}
         self._preferred_index = 0
         self._authorization = f"Bearer {token.strip()}"
         self._retry_timeout = retry_timeout
+
+    @property
+    def _servers(self) -> list[Server]:
+        """The servers of this process. On a connection that it inherited, it could read another process's response."""
+        process_id = os.getpid()
+        if process_id not in self._servers_by_process:
+            revocations = RevocationChecker(self._addresses, self._tls_context)
+            servers = [Server(address, self._tls_context, revocations) for address in self._addresses]
+            self._servers_by_process.setdefault(process_id, servers)
+        return self._servers_by_process[process_id]
 
     def close(self) -> None:
         for server in self._servers:
             server.close()
 
-    def call(self, method: str, request: Message, silence_timeout: float = 2) -> Message:
-        """Return the response of a unary method."""
-        return self.call_until_complete(method, lambda: request, lambda _: None, silence_timeout)
+    def call(self, method: str, request: Message, silence_timeout: float = 2, deadline: float = math.inf) -> Message:
+        """Return the response of a unary method. After deadline, a time.monotonic value, a retry is a TimeoutError."""
+        return self.call_until_complete(method, lambda: request, lambda _: None, silence_timeout, deadline)
 
     def call_until_complete(
         self,
@@ -151,6 +194,7 @@ class Transport:
         get_request: Callable[[], Message],
         handle_response: Callable[[Message], None],
         silence_timeout: float = 2,
+        deadline: float = math.inf,
     ) -> Message:
         """Like call, and also retry with a new request while handle_response raises a retryable UmbraError."""
         headers = {
@@ -166,11 +210,11 @@ class Transport:
             handle_response(message)
             yield message
 
-        (message,) = self._retry(attempt, silence_timeout)
+        (message,) = self._retry(attempt, silence_timeout, deadline)
         return message
 
     def stream(
-        self, method: str, get_request: Callable[[], Message], silence_timeout: float
+        self, method: str, get_request: Callable[[], Message], silence_timeout: float, deadline: float = math.inf
     ) -> Generator[Message, None, None]:
         """Yield the responses of a streaming method. After a break, get_request says where to resume."""
         headers = {"Authorization": self._authorization, "Content-Type": "application/connect+json"}
@@ -190,10 +234,10 @@ class Transport:
             if error := message.get("error"):
                 raise UmbraError(error.get("code", "unknown"), error.get("message", ""))
 
-        return self._retry(attempt, silence_timeout)
+        return self._retry(attempt, silence_timeout, deadline)
 
     def _retry(
-        self, attempt: Callable[[Server, float], Iterator[Message]], silence_timeout: float
+        self, attempt: Callable[[Server, float], Iterator[Message]], silence_timeout: float, deadline: float
     ) -> Generator[Message, None, None]:
         """Repeat attempt on the next server until it completes, or yields nothing for the retry timeout.
 
@@ -204,7 +248,8 @@ class Transport:
         untrusted_indexes: set[int] = set()
         while True:
             index, round_count = self._preferred_index, min(failure_count // len(self._servers), 10)
-            timeout = min(silence_timeout * 2**round_count, max(silence_timeout, self._retry_timeout))
+            max_timeout = max(silence_timeout, min(self._retry_timeout, deadline - time.monotonic()))
+            timeout = min(silence_timeout * 2**round_count, max_timeout)
             try:
                 for message in attempt(self._servers[index], timeout):
                     yield message
@@ -217,6 +262,8 @@ class Transport:
                 if not (error.is_retryable or is_untrusted) or len(untrusted_indexes) == len(self._servers):
                     raise
                 self._preferred_index = (index + 1) % len(self._servers)
+                if time.monotonic() > deadline and not is_untrusted:
+                    raise TimeoutError(f"the timeout has passed, and the last attempt failed with {error}") from error
                 failure_count += 1
                 is_overdue = time.monotonic() - progress_time > self._retry_timeout
                 # The error of a server that may recover says that the call is worth repeating.
