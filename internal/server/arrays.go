@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -12,23 +13,32 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
 const (
 	// An array is decided in batches of at most so many tasks and bytes of specs.
 	arrayBatchTasks = 1024
 	arrayBatchBytes = 2 << 20
+	// arrayLookupIDs is the number of request IDs that one query looks up.
+	arrayLookupIDs = 1000
 	// maxArrayBytes bounds the specs of all of its tasks.
 	maxArrayBytes = 256 << 20
 )
 
 func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.SubmitTaskArrayRequest) (*umbrav1.SubmitTaskArrayResponse, error) {
-	if _, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId); err != nil {
+	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
 		return nil, err
 	}
 	specBytes := proto.Size(request.Spec)
 	if err := checkArray(request, specBytes); err != nil {
+		return nil, err
+	}
+	if err := s.checkArrayIDs(ctx, key.Tenant, request); err != nil {
 		return nil, err
 	}
 	response := &umbrav1.SubmitTaskArrayResponse{Group: cmp.Or(request.Spec.Group, request.RequestId)}
@@ -52,6 +62,29 @@ func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.Subm
 		}
 	}
 	return response, nil
+}
+
+// checkArrayIDs refuses an array, before it has any task, if one of its request IDs belongs to another task or array.
+func (s *taskService) checkArrayIDs(ctx context.Context, tenant string, request *umbrav1.SubmitTaskArrayRequest) error {
+	current, err := s.readView(ctx)
+	for first := uint32(0); err == nil && first < request.Size; first += arrayLookupIDs {
+		filter, indexes := &storepb.TaskFilter{Tenant: tenant}, map[string]uint32{}
+		for index := first; index < min(first+arrayLookupIDs, request.Size); index++ {
+			requestID := client.FormatArrayID(request.RequestId, index)
+			filter.RequestIds, indexes[requestID] = append(filter.RequestIds, requestID), index
+		}
+		err = shardclient.ForEachShard(current.ShardCount, func(shard uint32) (conflict error) {
+			err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}, func(page *shardpb.QueryResult) {
+				for _, task := range page.Tasks {
+					if index, array := indexes[task.RequestId], task.Spec.GetArray(); conflict == nil && (array.GetIndex() != index || array.GetSize() != request.Size) {
+						conflict = status.Errorf(codes.AlreadyExists, "task %q exists, and is not index %d of an array of %d", task.RequestId, index, request.Size)
+					}
+				}
+			})
+			return cmp.Or(conflict, err)
+		})
+	}
+	return err
 }
 
 func checkArray(request *umbrav1.SubmitTaskArrayRequest, specBytes int) error {

@@ -213,7 +213,11 @@ func (s *artifactService) ListArtifacts(ctx context.Context, request *umbrav1.Li
 		return nil, err
 	}
 	query := &shardpb.Query{Kind: &shardpb.Query_Artifacts{Artifacts: tenant}}
-	merged, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, query, request, func(_ uint32, page *shardpb.QueryResult) (entries []shardclient.Keyed[*ledgerpb.Object]) {
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	merged, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, query, request, func(_ uint32, page *shardpb.QueryResult) (entries []shardclient.Keyed[*ledgerpb.Object]) {
 		for _, object := range page.Objects {
 			entries = append(entries, shardclient.Keyed[*ledgerpb.Object]{Key: object.Name, Item: object})
 		}

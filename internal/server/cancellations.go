@@ -42,15 +42,29 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	if err != nil {
 		return nil, err
 	}
-	results := make([]ledgerpb.Cancellation, s.loadView().ShardCount)
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	key := ledger.MakeCancellationKey(tenant, callID)
+	needsIntent := !isComplete && current.ShardCount > 1 && current.HasVersion3()
+	if needsIntent {
+		if err := s.putCancellationIntent(ctx, key, command); err != nil {
+			return nil, err
+		}
+	}
+	results := make([]ledgerpb.Cancellation, current.ShardCount)
 	err = shardclient.ForEachShard(uint32(len(results)), func(shard uint32) error {
 		if !isComplete {
 			if _, err := s.shards.Execute(ctx, shard, command); err != nil {
 				return err
 			}
 		}
-		return s.awaitCancellation(ctx, shard, ledger.MakeCancellationKey(tenant, callID), &results[shard])
+		return s.awaitCancellation(ctx, shard, key, &results[shard])
 	})
+	if err == nil && needsIntent {
+		err = s.deleteCancellationIntent(ctx, cancellationIntentPrefix+key)
+	}
 	if err == nil {
 		_, err = s.exchangeCompletion(ctx, tenant, completedOutcome)
 	}

@@ -107,6 +107,12 @@ func (s *directoryCache) readDirectory(ctx context.Context) (settingRevision uin
 	return setting.Revision, nil
 }
 
+// readView is loadView for an answer that must cover every shard and platform, of which this server's copy may lack one.
+func (s *directoryCache) readView(ctx context.Context) (*directory.View, error) {
+	_, err := s.readDirectory(ctx)
+	return s.loadView(), err
+}
+
 // updateDirectory commits what edit makes of the current directory, whose
 // Revision it sees already incremented. edit must be idempotent, as for
 // updateSetting. With an audit record it commits even if edit changes nothing.

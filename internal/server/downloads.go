@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -56,7 +58,11 @@ func (s *Server) newDownloadHandler(method, contentType string, serve func(*down
 		writer.Header().Set("Cache-Control", "no-store")
 		body := &download{writer: writer, ctx: metadata.NewIncomingContext(request.Context(), metadata.Pairs("authorization", request.Header.Get("Authorization")))}
 		err := s.interceptStream(nil, body, &grpc.StreamServerInfo{FullMethod: method}, func(_ any, stream grpc.ServerStream) error {
-			return serve(body, stream, request.URL.Query())
+			query, err := url.ParseQuery(request.URL.RawQuery)
+			if err != nil {
+				return status.Errorf(codes.InvalidArgument, "the query is malformed: %v", err)
+			}
+			return serve(body, stream, query)
 		})
 		if err != nil && body.hasWritten {
 			panic(http.ErrAbortHandler) // The client must not take a part for the whole.
@@ -64,6 +70,16 @@ func (s *Server) newDownloadHandler(method, contentType string, serve func(*down
 			http.Error(writer, status.Convert(err).Message(), cmp.Or(httpStatuses[status.Code(err)], http.StatusInternalServerError))
 		}
 	})
+}
+
+// checkParameters refuses a parameter that would be ignored: one that is not among names, or is repeated.
+func checkParameters(query url.Values, names ...string) error {
+	for name, values := range query {
+		if !slices.Contains(names, name) || len(values) > 1 {
+			return status.Errorf(codes.InvalidArgument, "the parameter %.40q is unknown or repeated, expected %s", name, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }
 
 func parseByteCount(query url.Values, name string, limit int64) (int64, error) {
@@ -80,7 +96,7 @@ func (s *outputService) downloadLogs(body *download, stream grpc.ServerStream, q
 	}[query.Get("stream")]
 	follows, followErr := strconv.ParseBool(cmp.Or(query.Get("follow"), "false"))
 	tailBytes, err := parseByteCount(query, "tail", maxLogTailBytes)
-	switch {
+	switch err := cmp.Or(checkParameters(query, "tenant", "request_id", "stream", "follow", "tail"), err); {
 	case err != nil:
 		return err
 	case !isKnown:
@@ -118,7 +134,7 @@ func (s *outputService) downloadLogs(body *download, stream grpc.ServerStream, q
 
 func (s *outputService) downloadOutput(body *download, stream grpc.ServerStream, query url.Values) error {
 	offset, err := parseByteCount(query, "offset", 1<<62)
-	if err != nil {
+	if err := cmp.Or(checkParameters(query, "tenant", "request_id", "name", "offset"), err); err != nil {
 		return err
 	}
 	body.onMessage = func(message any) error { return body.write(message.(*umbrav1.ReadOutputsResponse).Data) }

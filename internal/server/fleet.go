@@ -49,14 +49,25 @@ func (s *directoryCache) findCell(ctx context.Context, name string) (*shardpb.Qu
 			notFound = err
 		}
 	}
-	return nil, 0, notFound
+	if status.Code(notFound) != codes.NotFound {
+		return nil, 0, notFound
+	}
+	latest, err := s.readView(ctx)
+	if latest.ShardCount > current.ShardCount {
+		return s.findCell(ctx, name)
+	}
+	return nil, 0, cmp.Or(err, notFound)
 }
 
 func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCellsRequest) (*umbrav1.ListCellsResponse, error) {
 	if request.Platform != "" {
 		return s.listCellsOfPlatform(ctx, request)
 	}
-	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request,
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request,
 		func(shard uint32, page *shardpb.QueryResult) (cells []shardclient.Keyed[*umbrav1.Cell]) {
 			for _, summary := range page.Cells {
 				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page.Time, false)})
@@ -77,7 +88,14 @@ func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1
 	if err := cmp.Or(checker.Err(), err); err != nil {
 		return nil, err
 	}
-	shard := s.loadView().Platforms[request.Platform]
+	shard, isKnown := s.loadView().Platforms[request.Platform]
+	if !isKnown {
+		current, err := s.readView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		shard = current.Platforms[request.Platform]
+	}
 	page, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, IncludeJobs: request.IncludeJobs, PageSize: pageSize, PageToken: position.Tokens[shard]})
 	if err != nil {
 		return nil, err

@@ -59,7 +59,11 @@ func (s *Server) requireRoles(allowed roleSet, page http.Handler) http.Handler {
 // does not need. It leaves the cells' shard unset.
 func (s *Server) listCellsByShard(ctx context.Context, request *umbrav1.ListCellsRequest) (response *umbrav1.ListCellsResponse, err error) {
 	response = &umbrav1.ListCellsResponse{}
-	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request, func(page *shardpb.QueryResult) int {
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request, func(page *shardpb.QueryResult) int {
 		for _, summary := range page.Cells {
 			response.Cells = append(response.Cells, convert.SummarizeCell(summary, 0, page.Time, false))
 		}

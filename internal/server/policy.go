@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -35,6 +36,9 @@ func (s *policyService) GetPolicy(ctx context.Context, _ *umbrav1.GetPolicyReque
 func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.UpdatePolicyRequest) (*umbrav1.UpdatePolicyResponse, error) {
 	if _, err := convert.MergePolicy(&ledgerpb.Policy{}, request.Policy); err != nil {
 		return nil, err
+	}
+	if changes := request.Policy; cmp.Or(changes.GetCellResetMtbf(), changes.GetCellLossMtbf(), changes.GetPlatformLossMtbf()) != nil && !s.isUpgraded() {
+		return nil, newUpgradeError("a mean time between failures")
 	}
 	audit := newOperatorAudit(ctx, "")
 	audit.Target = protojson.MarshalOptions{}.Format(request.Policy)
@@ -114,7 +118,11 @@ func (s *policyService) ListAuditEntries(ctx context.Context, request *umbrav1.L
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	entries, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Audit{Audit: since}}, request,
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entries, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Audit{Audit: since}}, request,
 		func(shard uint32, page *shardpb.QueryResult) (entries []shardclient.Keyed[*umbrav1.AuditEntry]) {
 			for _, entry := range page.Audit {
 				entries = append(entries, shardclient.Keyed[*umbrav1.AuditEntry]{Key: fmt.Sprintf("%016x%04x%016x", entry.Time, shard, entry.Sequence), Item: &umbrav1.AuditEntry{

@@ -164,6 +164,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
 	s.startLoop(directoryRefreshInterval, s.extendLatePointers)
+	s.startLoop(cancellationIntentInterval, s.deliverCancellations)
 	s.startLoop(pinSweepInterval, s.sweepPins)
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
 	s.startLoop(quota.RoundInterval, s.escrow.ReconcileShards)

@@ -171,7 +171,11 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	response := &umbrav1.ListTasksResponse{}
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
 	var conversionErr error
-	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, s.loadView().ShardCount, query, request, func(page *shardpb.QueryResult) int {
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, query, request, func(page *shardpb.QueryResult) int {
 		for _, task := range page.Tasks {
 			converted, err := s.convertTask(getCaller(ctx), task, page.Time)
 			response.Tasks, conversionErr = append(response.Tasks, converted), cmp.Or(conversionErr, err)

@@ -47,7 +47,11 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 	}
 	own, ownErr := s.escrow.ReadTotalQuota(ctx, tenant)
 	policy, policyErr := s.shards.ReadPolicy(ctx, 0)
-	accounts, accountErr := s.escrow.ReadAccounts(ctx, tenant, s.loadView().ShardCount)
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	accounts, accountErr := s.escrow.ReadAccounts(ctx, tenant, current.ShardCount)
 	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
 		return nil, err
 	}
@@ -102,7 +106,11 @@ func computeRemaining[T int64 | float64](limit, load T) *T {
 }
 
 func (s *tenantService) ListUsage(ctx context.Context, request *umbrav1.ListUsageRequest) (*umbrav1.ListUsageResponse, error) {
-	parts, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Usage{}}, request,
+	current, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parts, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Usage{}}, request,
 		func(_ uint32, page *shardpb.QueryResult) (parts []shardclient.Keyed[*storepb.Usage]) {
 			for _, usage := range page.Usage {
 				parts = append(parts, shardclient.Keyed[*storepb.Usage]{Key: usage.Tenant, Item: usage})

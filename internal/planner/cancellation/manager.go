@@ -5,6 +5,7 @@
 package cancellation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -91,6 +92,9 @@ func (m *Manager) Observe(change *ledger.Change) {
 
 func (m *Manager) putSweep(key string, record *ledgerpb.Cancellation) {
 	if known, found := m.sweeps.Get(key); found {
+		if known.record.Sequence != record.Sequence {
+			known.ids, known.nextPartition = nil, 0
+		}
 		known.record = record
 		return
 	}
@@ -118,24 +122,31 @@ func (m *Manager) BecomeLeader() {
 	}
 }
 
-// Begin commits a cancellation, unless its call has done so.
+// Begin commits a cancellation, unless its call has done so. The call itself widens one that has RequestedAt.
 func (m *Manager) Begin(now int64, command *ledgerpb.CancelTasksCommand) *ledgerpb.Result {
 	record := proto.CloneOf(command.Cancellation)
 	key := ledger.MakeCancellationKey(record.Tenant, command.CallId)
-	if m.state.Setting(key) != nil {
-		return commit.EmptyResult
+	if existing := decodeRecord(m.state.Setting(key)); existing != nil {
+		if existing.RequestedAt == 0 || record.RequestedAt != 0 {
+			return commit.EmptyResult
+		}
+		record.CancelledCount, record.StartedAt = existing.CancelledCount, existing.StartedAt
 	}
 	if len(m.byTenant[record.Tenant]) >= maxPerTenant {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d cancellations in progress, which is the limit", record.Tenant, maxPerTenant)
 	}
 	transaction := m.committer.NewTransaction(now)
-	record.Sequence, record.StartedAt = transaction.Sequence, now
+	record.Sequence, record.StartedAt = transaction.Sequence, cmp.Or(record.StartedAt, now)
 	putRecord(transaction, key, record)
 	return m.committer.CommitResult(transaction, commit.EmptyResult)
 }
 
 func (s *sweep) coversTask(task *ledgerpb.Task) bool {
 	record := s.record
+	// A task does not record the time of its requeue, which is at most that of its decision.
+	if record.RequestedAt != 0 && (task.SubmittedAt > record.RequestedAt || task.RequeueCount > 0 && task.Decision.GetDecidedAt() > record.RequestedAt) {
+		return false
+	}
 	for label := range slices.Chunk(record.Labels, 2) {
 		if value, found := task.Spec.Labels[label[0]]; !found || value != label[1] {
 			return false
