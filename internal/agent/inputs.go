@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,31 +92,40 @@ func (n inputNetwork) OpenReplica(ctx context.Context, holder *agentpb.InputHold
 		checkpoint.ObjectID(source.ObjectId), getSourceVersion(source), source.ResultTree, getInputPriority())
 }
 
-func (n inputNetwork) OpenRelay(ctx context.Context, request *agentpb.ReadInputRequest) inputs.Tree {
+func (n inputNetwork) OpenRelay(ctx context.Context, source *agentpb.InputSource) inputs.Tree {
 	ctx, cancel := context.WithCancel(ctx)
-	return &relayedArtifact{ctx, cancel, n.newClient(), proto.CloneOf(request)}
+	return &relayedInput{ctx, cancel, n.newClient(), proto.CloneOf(cmp.Or(source.Relay, source.OutputRelay)), source.Relay != nil}
 }
 
 func (n inputNetwork) PaceReception(ctx context.Context, byteCount int) error {
 	return n.cell.receiveLimiter.Wait(ctx, getInputPriority(), byteCount)
 }
 
-// relayedArtifact is the tree of an artifact that a server reads for this cell.
-type relayedArtifact struct {
+// relayedInput is the tree of an input that a server reads for this cell.
+type relayedInput struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	client  agentpb.InputServiceClient
 	request *agentpb.ReadInputRequest
+	// isArtifact is false for the outputs of a task.
+	isArtifact bool
 }
 
-func (a *relayedArtifact) Close() { a.cancel() }
+func (a *relayedInput) Close() { a.cancel() }
 
-func (a *relayedArtifact) ListFiles() ([]checkpoint.FileInfo, error) {
-	return []checkpoint.FileInfo{{Path: checkpoint.ArtifactPath}}, nil
+func (a *relayedInput) ListFiles() (files []checkpoint.FileInfo, err error) {
+	if a.isArtifact {
+		return []checkpoint.FileInfo{{Path: checkpoint.ArtifactPath}}, nil
+	}
+	err = a.ReadFile("", 0, func(path []byte) error {
+		files = append(files, checkpoint.FileInfo{Path: string(path)})
+		return nil
+	})
+	return files, err
 }
 
-func (a *relayedArtifact) ReadFile(_ string, offset int64, consume func([]byte) error) error {
-	a.request.Offset = offset
+func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) error {
+	a.request.Path, a.request.Offset = []byte(path), offset
 	stream, err := a.client.ReadInput(a.ctx, a.request)
 	for err == nil {
 		var response *agentpb.ReadInputResponse

@@ -232,8 +232,9 @@ func (s *session) fillRequest(request *agentpb.SessionRequest) {
 	s.mutex.Unlock()
 	for _, c := range cells {
 		c.mutex.Lock()
-		request.Registrations = append(request.Registrations,
-			&ledgerpb.Registration{Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained()})
+		request.Registrations = append(request.Registrations, &ledgerpb.Registration{
+			Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
+		})
 		c.mutex.Unlock()
 	}
 }

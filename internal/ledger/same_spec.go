@@ -18,6 +18,14 @@ func AnswerResubmission(existing *ledgerpb.Task, spec *ledgerpb.Spec) *ledgerpb.
 	return &ledgerpb.Result{Task: existing}
 }
 
+// RefuseUnknownDependency returns the result of a submission to group that depends on requestID, which group lacks.
+func RefuseUnknownDependency(requestID, group string) *ledgerpb.Result {
+	return &ledgerpb.Result{
+		Refusal: ledgerpb.Refusal_REFUSAL_UNKNOWN_DEPENDENCY,
+		Message: fmt.Sprintf("spec.depends_on or spec.inputs names %q, which is not a task of the group %q", requestID, group),
+	}
+}
+
 // IsSameSpec reports whether a submission of submitted repeats the one that created stored.
 // A server of 0.1.0 may have converted either of them.
 func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {

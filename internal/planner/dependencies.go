@@ -43,7 +43,7 @@ func (p *Planner) resolveDependencies(now int64, task *ledgerpb.Task) *ledgerpb.
 		}
 		switch {
 		case dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Spec.Pipeline.GetGroup() != group:
-			return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_DEPENDENCY, "spec.depends_on or spec.inputs names %q, which is not a task of the group %q", requestID, group)
+			return ledger.RefuseUnknownDependency(requestID, group)
 		case !ledger.IsFinished(dependency):
 			blockerIDs = append(blockerIDs, dependency.Id)
 		case dependency.Status != ledgerpb.Status_STATUS_SUCCEEDED && failedID == "":

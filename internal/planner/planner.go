@@ -306,7 +306,20 @@ func (p *Planner) Tick(now int64) {
 		p.committer.SetCostLimit(max(tickLimit, p.committer.GetCost()+minPhaseCost))
 		runPhase(now)
 	}
+	if now >= p.getHistoryCheckTime() {
+		p.committer.CommitResult(p.committer.NewTransaction(now), commit.EmptyResult)
+	}
 	p.backlog.recordTickEnd(now)
+}
+
+// getHistoryCheckTime returns when an idle shard commits an empty transaction, or Never.
+// A full tenant's history expires by the time of the last transaction, and its refused submissions commit none.
+func (p *Planner) getHistoryCheckTime() int64 {
+	const historyCheckInterval = 1_000
+	if len(p.fullTenants) == 0 {
+		return Never
+	}
+	return p.state.Time() + historyCheckInterval
 }
 
 // maintainDataPlane checks the liveness of cells, and continues moves and repairs.
@@ -328,7 +341,7 @@ func (p *Planner) NextWakeTime() int64 {
 		return 0
 	}
 	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(),
-		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime(), p.maintenance.getNextWakeTime(p.getTime()))
+		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime(), p.maintenance.getNextWakeTime(p.getTime()), p.getHistoryCheckTime())
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.

@@ -19,6 +19,7 @@ const handoverDelay = 10_000
 //
 // A cell is bound to its first publisher. Once that one's telemetry has expired,
 // any valid publication takes over, so no wrong incarnation keeps the right publisher out.
+// The displaced publisher takes the cell back with any valid publication, until an operator has published it.
 func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledgerpb.Publication) (*ledgerpb.Publication, *ledgerpb.Result) {
 	next, holder := publication.Telemetry, current.GetPublisher()
 	// A server names no publisher until it knows that the cluster is upgraded.
@@ -26,17 +27,24 @@ func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledger
 	isOther := holder != "" && holder != publisher
 	isOlder := cmp.Or(cmp.Compare(next.PublisherIncarnation, current.GetPublisherIncarnation()), cmp.Compare(next.Sequence, current.GetSequence())) <= 0
 	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && next.ValidUntil > now
+	displaced := current.GetDisplacedPublisher()
+	mayTakeBack := isOther && publisher == displaced && next.ValidUntil > now
 	switch {
-	case mayTakeOver && (isOther || isOlder):
+	case mayTakeBack, mayTakeOver && (isOther || isOlder):
 		handoverCount++
 	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
 		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
 			publication.Cell, holder, publisher, handoverDelay/1000)
 	}
-	if publisher != next.Publisher || handoverCount != next.HandoverCount {
+	if publisher == displaced || publisher == OperatorPublisher {
+		displaced = ""
+	} else if isOther && holder != OperatorPublisher {
+		displaced = cmp.Or(displaced, holder)
+	}
+	if publisher != next.Publisher || handoverCount != next.HandoverCount || displaced != next.DisplacedPublisher {
 		publication = ledger.CopyMessage(publication)
 		publication.Telemetry = ledger.CopyMessage(next)
-		publication.Telemetry.Publisher, publication.Telemetry.HandoverCount = publisher, handoverCount
+		publication.Telemetry.Publisher, publication.Telemetry.HandoverCount, publication.Telemetry.DisplacedPublisher = publisher, handoverCount, displaced
 	}
 	return publication, nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -103,8 +104,13 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 	object.sortByLiveness(holders)
 	for _, holder := range holders {
 		source.Replicas = append(source.Replicas, &agentpb.InputHolder{Cell: holder.Name, Address: holder.Address})
-		if object.cells[holder.Name].GetAgent().GetProtocolVersion() < ledger.AgentProtocol && input.Task == "" {
-			source.Relay = &agentpb.ReadInputRequest{Cell: request.Cell, Task: request.Task, InputIndex: index}
+		if object.cells[holder.Name].GetAgent().GetProtocolVersion() >= ledger.AgentProtocol {
+			continue
+		}
+		if relay := (&agentpb.ReadInputRequest{Cell: request.Cell, Task: request.Task, InputIndex: index}); input.Task == "" {
+			source.Relay = relay
+		} else {
+			source.OutputRelay = relay
 		}
 	}
 	if input.SizeBytes >= minTrackedBytes && (len(holders) == 0 || isRemote(holders[0])) {
@@ -116,14 +122,35 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 }
 
 func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agentpb.InputService_ReadInputServer) error {
-	task, _, err := s.findAssignedTask(stream.Context(), request.Cell, request.Task, request.InputIndex)
+	task, shard, err := s.findAssignedTask(stream.Context(), request.Cell, request.Task, request.InputIndex)
 	if err != nil {
 		return err
 	}
-	key := &shardpb.ArtifactKey{Tenant: task.Tenant, Name: task.Spec.Inputs[request.InputIndex].Artifact}
-	return s.relayArtifact(stream.Context(), key, request.Offset, func(data []byte) error {
-		return stream.Send(&agentpb.ReadInputResponse{Data: data})
+	input := task.Spec.Inputs[request.InputIndex]
+	send := func(data []byte) error { return stream.Send(&agentpb.ReadInputResponse{Data: data}) }
+	if input.Task != "" {
+		return s.relayTaskInput(stream.Context(), shard, input, request, send)
+	}
+	return s.relayArtifact(stream.Context(), &shardpb.ArtifactKey{Tenant: task.Tenant, Name: input.Artifact}, request.Offset, send)
+}
+
+// relayTaskInput passes to send the file of input's producer that request names, or else the path of each of its files.
+func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *ledgerpb.Input, request *agentpb.ReadInputRequest, send func([]byte) error) error {
+	tree, err := s.openResult(ctx, func() (*storedObject, error) {
+		return s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: input.TaskId}})
 	})
+	if tree == nil {
+		return cmp.Or(err, status.Errorf(codes.NotFound, "the outputs of task %q have expired", input.Task))
+	}
+	defer tree.Close()
+	if len(request.Path) > 0 {
+		return convertCellError(ctx, tree.ReadFile(string(request.Path), request.Offset, func(data []byte) error { return send(bytes.Clone(data)) }))
+	}
+	files, err := tree.ListFiles()
+	for index := 0; err == nil && index < len(files); index++ {
+		err = send([]byte(files[index].Path))
+	}
+	return convertCellError(ctx, err)
 }
 
 // cacheTracker remembers the first cells of each platform that have asked for an input. The cells of

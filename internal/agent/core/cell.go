@@ -110,6 +110,9 @@ func (c *Cell) ListRetained() []*ledgerpb.Instance {
 	return retained
 }
 
+// GetScheduleSequence returns the sequence of the last update that the cell has applied.
+func (c *Cell) GetScheduleSequence() uint64 { return c.sequence }
+
 // ApplyUpdate changes the schedule. It ignores an update that would take the
 // schedule back, and a delta that no full schedule has preceded in this session.
 func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {

@@ -39,8 +39,8 @@ type Network interface {
 	// OpenCache opens what [Cache.OpenForPeer] returns for key on the cell.
 	OpenCache(ctx context.Context, cell *agentpb.InputHolder, key string) (Tree, error)
 	OpenReplica(ctx context.Context, cell *agentpb.InputHolder, source *agentpb.InputSource) (Tree, error)
-	// OpenRelay reads an artifact through a server.
-	OpenRelay(ctx context.Context, request *agentpb.ReadInputRequest) Tree
+	// OpenRelay reads a source that has a relay or an output relay through a server.
+	OpenRelay(ctx context.Context, source *agentpb.InputSource) Tree
 	// PaceReception blocks until the cell's heat allows byteCount received bytes.
 	PaceReception(ctx context.Context, byteCount int) error
 }
@@ -95,7 +95,7 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 			return nil
 		}
 	}
-	if source.Relay != nil && copyFrom(countReceived, func() (Tree, error) { return s.network.OpenRelay(ctx, source.Relay), nil }) {
+	if (source.Relay != nil || source.OutputRelay != nil) && copyFrom(countReceived, func() (Tree, error) { return s.network.OpenRelay(ctx, source), nil }) {
 		return nil
 	}
 	if fileErr, isLocal := errors.AsType[*os.PathError](failures[len(failures)-1]); isLocal {

@@ -33,9 +33,11 @@ type Registration struct {
 	// After a restart, the instances that the agent can still account for, such
 	// as those with a persisted exit. Every other instance that the cell had
 	// under an earlier boot_id is fenced, and resumes under a new epoch.
-	Retained      []*Instance `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retained []*Instance `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`
+	// The sequence of the last schedule that this process has applied. It ignores any earlier one.
+	ScheduleSequence uint64 `protobuf:"varint,20,opt,name=schedule_sequence,json=scheduleSequence,proto3" json:"schedule_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -94,6 +96,13 @@ func (x *Registration) GetRetained() []*Instance {
 		return x.Retained
 	}
 	return nil
+}
+
+func (x *Registration) GetScheduleSequence() uint64 {
+	if x != nil {
+		return x.ScheduleSequence
+	}
+	return 0
 }
 
 // Instance identifies one execution of a task.
@@ -1556,12 +1565,13 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\"\x9d\x01\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\"\xca\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
 	"\x05agent\x18\x03 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x122\n" +
-	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
+	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\x12+\n" +
+	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbb\x06\n" +

@@ -48,6 +48,13 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScheduleSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScheduleSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Retained) > 0 {
 		for iNdEx := len(m.Retained) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retained[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1454,6 +1461,9 @@ func (m *Registration) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ScheduleSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScheduleSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2182,6 +2192,25 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduleSequence", wireType)
+			}
+			m.ScheduleSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScheduleSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

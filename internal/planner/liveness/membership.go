@@ -16,6 +16,11 @@ import (
 // One that has restarted gets a new epoch for each instance that it has lost,
 // so it needs no durable record of which epochs it has started.
 func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+	// The agent would ignore every schedule. Making it accept one would delete the data of its own cluster.
+	if registration.ScheduleSequence > m.state.Sequence() && !m.state.IsReconciling() {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the agent of cell %q has seen sequence=%d, and the shard is at %d; "+
+			"if the cluster was created again, restart the agent with an empty data directory", registration.Cell, registration.ScheduleSequence, m.state.Sequence())
+	}
 	cell := m.state.Cell(registration.Cell)
 	record := &ledgerpb.Cell{Name: registration.Cell, Platform: registration.Platform}
 	if cell != nil {

@@ -173,8 +173,12 @@ func (m *Monitor) RecordCopyFailure(now int64, reporter, failedCell string, task
 	case cell == nil || failedCell == "" || failedCell == reporter:
 		// A cell judges its own disk by probes.
 	case !ledger.IsQuarantined(cell.Record):
+		failed := m.state.Cell(failedCell)
+		if failed != nil && failed.Record.Agent.GetProtocolVersion() < cell.Record.Agent.GetProtocolVersion() {
+			return // An agent of 0.1.0 reports a later format as damaged data.
+		}
 		m.recordFailure(now, failedCell, activityReceive, reporter)
-		if failed := m.state.Cell(failedCell); failed != nil && ledger.IsSchedulable(failed.Record) {
+		if failed != nil && ledger.IsSchedulable(failed.Record) {
 			m.recordFailure(now, reporter, activitySend, failedCell)
 		}
 	case !ledger.HasDiskFault(cell.Record) && ledger.IsStarted(task) && task.Cell == reporter:

@@ -112,6 +112,11 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	platformCount := uint64(len(m.platforms))
 	offset := m.hashPlacement(object, task, holders)
 	firstIndex := m.chooseFirstPlatform(offset, holders)
+	// An agent of an earlier release may not know the format in which the first holder has stored a program's files.
+	var sourceProtocol uint32
+	if len(holders) > 0 && object.Name == "" {
+		sourceProtocol = m.state.Cell(holders[0]).Record.Agent.GetProtocolVersion()
+	}
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
 		cost := m.computePlatformCost(platform, task, holders)
@@ -129,7 +134,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 				continue
 			}
 			cellCost := cost + costPenalized*int(min(max(0, m.penalizedUntil[name]-now), penaltyDuration))
-			if hasConflict {
+			if hasConflict || cell.Record.Agent.GetProtocolVersion() < sourceProtocol {
 				cellCost += costPenalized
 			}
 			if best == nil || cellCost < bestCost {

@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,14 +60,14 @@ func (e *Escrow) ChangeDefaultQuota(ctx context.Context, audit *ledgerpb.AuditRe
 }
 
 // PrepareLastShard gives a new shard the policy, and the least share of each
-// quota, which rebalancing then raises. The caller is within RunChange.
+// quota. Once the shard is ready, it raises those shares instead. The caller is within RunChange.
 func (e *Escrow) PrepareLastShard(ctx context.Context) error {
 	if _, err := e.ReadDirectory(ctx); err != nil {
 		return err
 	}
 	current := e.LoadView()
 	if int(current.ShardCount) == len(current.Shards) {
-		return nil
+		return e.rebalanceEveryQuota(ctx, current.ShardCount)
 	}
 	read, readErr := e.Shards.Query(ctx, current.ShardCount, &shardpb.Query{})
 	totals, err := e.ListTotalQuotas(ctx)
@@ -84,4 +85,14 @@ func (e *Escrow) PrepareLastShard(ctx context.Context) error {
 		commands = append(commands, newShareCommand(read.Sequence, share))
 	}
 	return e.Shards.ExecuteAll(ctx, current.ShardCount, commands)
+}
+
+// rebalanceEveryQuota leaves to ReconcileShards the tenants that it does not reach in time. The caller is within RunChange.
+func (e *Escrow) rebalanceEveryQuota(ctx context.Context, shardCount uint32) error {
+	deadline := time.Now().Add(shardclient.QuorumTimeout / 2)
+	totals, err := e.ListTotalQuotas(ctx)
+	for index := 0; err == nil && index < len(totals) && time.Now().Before(deadline); index++ {
+		_, err = e.rebalanceQuota(ctx, totals[index].Tenant, shardCount)
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -79,7 +80,12 @@ func (r *Router) submitGroup(ctx context.Context, members []*Entry) {
 	order, cycle := toposort.Sort(len(members), func(index int) []int { return edges[index] })
 	owner, err := uint32(0), describeCycle(members, cycle)
 	if err == nil {
-		owner, err = r.findGroupOwner(ctx, members)
+		err = r.checkNewGroup(ctx, members, order)
+	}
+	// A refused member must not choose the group's shard.
+	valid := slices.DeleteFunc(slices.Clone(members), func(entry *Entry) bool { return status.Code(entry.Err) == codes.InvalidArgument })
+	if err == nil && len(valid) > 0 {
+		owner, err = r.findGroupOwner(ctx, valid)
 	}
 	if err != nil {
 		for _, entry := range members {
@@ -115,6 +121,39 @@ func (r *Router) submitGroup(ctx context.Context, members []*Entry) {
 			}
 		}
 	}
+}
+
+// checkNewGroup refuses each member of a group without a pointer whose dependency is neither a valid member nor a task of the group.
+// The owner would do so only after pointers have tied the group and the member to it. In order, a member follows its dependencies.
+func (r *Router) checkNewGroup(ctx context.Context, members []*Entry, order []int) error {
+	group := groupName{members[0].Command.Tenant, members[0].Command.Spec.Pipeline.Group}
+	if r.groups.get(group) != nil {
+		return nil
+	}
+	isValid, isNew := map[string]bool{}, false
+	for _, index := range order {
+		entry := members[index]
+		for requestID := range ledger.ListDependencies(entry.Command.Spec) {
+			if entry.Err != nil || isValid[requestID] {
+				continue
+			}
+			if key := MakeGroupKey(group.tenant, group.name); !isNew {
+				if result, _, err := r.queryHome(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}); err != nil || hasPointer(result) {
+					return err
+				}
+				isNew = true
+			}
+			// A restore may have lost the pointer of a group that has tasks.
+			key := &ledgerpb.TaskKey{Tenant: group.tenant, RequestId: requestID}
+			result, _, err := r.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+			if status.Code(err) != codes.NotFound && (err != nil || result.Tasks[0].Spec.Pipeline.GetGroup() == group.name) {
+				return err
+			}
+			entry.Err = shardclient.ConvertRefusal(ledger.RefuseUnknownDependency(requestID, group.name))
+		}
+		isValid[entry.Command.RequestId] = isValid[entry.Command.RequestId] || status.Code(entry.Err) != codes.InvalidArgument
+	}
+	return nil
 }
 
 // listEdges returns, for each of members, the indexes of those that it depends on.
