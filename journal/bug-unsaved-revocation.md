@@ -10,4 +10,6 @@ for half a second.
 **Fix.** The server repeats the save every 0.5 s. One that restarts before any save has succeeded is like one that was cut off: it learns of the
 revocation from shard 0 or a peer.
 
-**Test.** `TestRevocationIsSavedOnceTheDiskAcceptsIt`.
+An agent had the opposite mistake: it applied no revocation that it could not save. It now applies them first, and saves them at its next check.
+
+**Test.** `TestRevocationIsSavedOnceTheDiskAcceptsIt` and `TestRevocationTakesEffectOnANodeThatCannotSaveIt`.

@@ -29,7 +29,8 @@ func TestCompressedRequestCountsWithItsDecompressedSize(t *testing.T) {
 		for range attemptCount {
 			request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+caller.address+grpc_health_v1.Health_Watch_FullMethodName, bytes.NewReader(body)))
 			request.Header = http.Header{"Content-Type": {"application/connect+proto"}, "Connect-Content-Encoding": {"gzip"}}
-			response := require.Value(caller.httpClient.Do(request))
+			response, err := caller.httpClient.Do(request)
+			require.NoError(t, err)
 			t.Cleanup(func() { response.Body.Close() })
 			if !strings.Contains(readEnvelope(response.Body), "resource_exhausted") {
 				admittedCount++

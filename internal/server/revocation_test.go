@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
@@ -109,6 +113,26 @@ func TestRevocationIsSavedOnceTheDiskAcceptsIt(t *testing.T) {
 		_, isRevoked := require.Value(directory.Load(credentialsDirectory)).RevokedTokens[tokenID]
 		return isRevoked
 	})
+}
+
+func TestRevocationTakesEffectOnANodeThatCannotSaveIt(t *testing.T) {
+	t.Parallel()
+	c, ctx, dial := startTestCluster(t, 1, provision.Options{}), t.Context(), new(net.Dialer).DialContext
+	const role = umbrav1.NodeRole_NODE_ROLE_AGENT
+	credentialsDirectory := t.TempDir()
+	node := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: role, Name: "p0-c0"}, credentialsDirectory)
+	revoked := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: role, Name: "p0-c1"}, t.TempDir())
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: role, Name: "p0-c1"}))
+	requireCode(t, codes.OK, os.RemoveAll(credentialsDirectory))
+
+	requireError(t, codes.Unknown, "no such file", enroll.Renew(ctx, node, dial))
+
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{revoked.Certificate()}}
+	requireError(t, codes.Unknown, "is revoked", node.NewClientConfig(pki.ExpectCell("p0-c1")).VerifyConnection(state))
+	requireCode(t, codes.OK, errors.Join(os.Mkdir(credentialsDirectory, 0o700), enroll.Renew(ctx, node, dial)))
+	if saved := require.Value(pki.LoadCredentials(credentialsDirectory)).Bundle().RevokedNodes; len(saved) != 1 {
+		t.Errorf("saved revocations = %v, expected that of p0-c1", saved)
+	}
 }
 
 func TestOnlyARetryMayRepeatTheFirstStepOfARotation(t *testing.T) {

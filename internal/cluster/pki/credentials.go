@@ -56,6 +56,8 @@ type parsedBundle struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	identity    Identity
+	// revocations is Bundle.RevokedNodes, or a later list that could not be saved.
+	revocations map[string]uint64
 }
 
 func parseBundle(bundle Bundle) (*parsedBundle, error) {
@@ -70,7 +72,7 @@ func parseBundle(bundle Bundle) (*parsedBundle, error) {
 	if !authorities.AppendCertsFromPEM([]byte(bundle.AuthoritiesPEM)) {
 		return nil, errors.New("authorities holds no certificate")
 	}
-	return &parsedBundle{bundle, certificate, authorities, readIdentity(certificate.Leaf)}, nil
+	return &parsedBundle{bundle, certificate, authorities, readIdentity(certificate.Leaf), bundle.RevokedNodes}, nil
 }
 
 // CreateCredentials writes bundle to directory, which it creates if needed.
@@ -103,6 +105,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 }
 
 // Update replaces the bundle on disk, and closes the watched connections that the new one does not trust. Calls must not overlap.
+// If the write fails, only the revocations take effect.
 func (c *Credentials) Update(bundle Bundle) error {
 	bundle.Version = bundleVersion
 	parsed, err := parseBundle(bundle)
@@ -113,12 +116,14 @@ func (c *Credentials) Update(bundle Bundle) error {
 	if err != nil {
 		return err
 	}
-	if err := WriteSecretFile(filepath.Join(c.directory, BundleFileName), data); err != nil {
-		return err
+	err = WriteSecretFile(filepath.Join(c.directory, BundleFileName), data)
+	if saved := c.current.Load(); err != nil && saved != nil {
+		parsed = new(*saved)
+		parsed.revocations = bundle.RevokedNodes
 	}
 	c.current.Store(parsed)
 	c.closeUntrustedConnections()
-	return nil
+	return err
 }
 
 // WriteSecretFile atomically and durably replaces the file at path, with mode 0600.
@@ -214,7 +219,7 @@ func (b *parsedBundle) verifyPeer(state tls.ConnectionState, verifier Verifier) 
 	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: b.authorities}); err != nil {
 		return fmt.Errorf("verify certificate of %s: %w", identity, err)
 	}
-	if identity.Generation < b.RevokedNodes[identity.String()] {
+	if identity.Generation < b.revocations[identity.String()] {
 		return fmt.Errorf("the certificate of %s is revoked", identity)
 	}
 	return verifier(identity)
