@@ -8,6 +8,7 @@ package dependency
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -44,23 +45,41 @@ type Graph struct {
 	decider   Decider
 
 	producers map[uint64]*producer
-	// unfinishedCounts counts the live producers of each consumer.
-	unfinishedCounts map[uint64]int
+	consumers map[uint64]*consumer
 	// reviews has the consumers that may be ready or have a failed producer, expedites the tasks whose
 	// latest finish may have become earlier, and markers the producers whose marker may be obsolete.
 	reviews, expedites, markers btree.Set[uint64]
 }
 
+type consumer struct {
+	id uint64
+	// producers is nil once the task is no longer blocked. unfinishedCount counts the live ones.
+	producers       []*producer
+	unfinishedCount int
+}
+
+func (c *consumer) isRemoved() bool { return c.producers == nil }
+
 type producer struct {
-	consumerIDs map[uint64]struct{}
-	isLive      bool
+	// consumers includes removedCount removed ones, which are deleted in bulk: many
+	// consumers may share a deadline, and a search for each of their edges would stall the shard.
+	consumers    []*consumer
+	removedCount int
+	id           uint64
+	isLive       bool
 	// neededBy never increases, so that the end of a consumer costs nothing.
 	neededBy int64
 }
 
+// compactConsumers deletes the removed consumers, and returns the others.
+func (p *producer) compactConsumers() []*consumer {
+	p.consumers, p.removedCount = slices.DeleteFunc(p.consumers, (*consumer).isRemoved), 0
+	return p.consumers
+}
+
 // NewGraph returns a graph that has observed no record.
 func NewGraph(state *ledger.State, committer *commit.Committer, decider Decider) *Graph {
-	return &Graph{state: state, committer: committer, decider: decider, producers: map[uint64]*producer{}, unfinishedCounts: map[uint64]int{}}
+	return &Graph{state: state, committer: committer, decider: decider, producers: map[uint64]*producer{}, consumers: map[uint64]*consumer{}}
 }
 
 func makeMarkerKey(id uint64) string { return markerPrefix + strconv.FormatUint(id, 10) }
@@ -79,7 +98,7 @@ func (g *Graph) Observe(change *ledger.Change) {
 			g.observeMarker(id)
 		}
 		if setting.Old.GetKey() == ledger.ReconcilingKey {
-			for id := range g.unfinishedCounts {
+			for id := range g.consumers {
 				g.reviews.Insert(id)
 			}
 		}
@@ -99,35 +118,39 @@ func (g *Graph) observeConsumer(old, task *ledgerpb.Task) {
 	}
 }
 
-func (g *Graph) addEdges(consumer *ledgerpb.Task) {
-	unfinishedCount := 0
-	for _, id := range consumer.Spec.Pipeline.BlockerIds {
-		if g.producers[id] == nil {
-			g.producers[id] = &producer{consumerIDs: map[uint64]struct{}{}, isLive: g.state.HasTask(id), neededBy: timeline.Forever}
+func (g *Graph) addEdges(task *ledgerpb.Task) {
+	added := &consumer{id: task.Id, producers: make([]*producer, len(task.Spec.Pipeline.BlockerIds))}
+	for index, id := range task.Spec.Pipeline.BlockerIds {
+		node := g.producers[id]
+		if node == nil {
+			node = &producer{id: id, isLive: g.state.HasTask(id), neededBy: timeline.Forever}
+			g.producers[id] = node
 		}
-		g.producers[id].consumerIDs[consumer.Id] = struct{}{}
-		if g.producers[id].isLive {
-			unfinishedCount++
+		added.producers[index], node.consumers = node, append(node.consumers, added)
+		if node.isLive {
+			added.unfinishedCount++
 		}
 	}
-	g.unfinishedCounts[consumer.Id] = unfinishedCount
+	g.consumers[task.Id] = added
 }
 
-func (g *Graph) removeEdges(consumer *ledgerpb.Task) {
-	for _, id := range consumer.Spec.Pipeline.BlockerIds {
-		delete(g.producers[id].consumerIDs, consumer.Id)
-		if len(g.producers[id].consumerIDs) > 0 {
+func (g *Graph) removeEdges(task *ledgerpb.Task) {
+	removed := g.consumers[task.Id]
+	producers := removed.producers
+	removed.producers = nil
+	for _, node := range producers {
+		if node.removedCount++; 2*node.removedCount < len(node.consumers) || len(node.compactConsumers()) > 0 {
 			continue
 		}
-		delete(g.producers, id)
-		g.expedites.Delete(id)
-		if g.HasMarker(id) {
-			g.markers.Insert(id)
+		delete(g.producers, node.id)
+		g.expedites.Delete(node.id)
+		if g.HasMarker(node.id) {
+			g.markers.Insert(node.id)
 		}
 	}
-	delete(g.unfinishedCounts, consumer.Id)
-	g.reviews.Delete(consumer.Id)
-	g.expedites.Delete(consumer.Id)
+	delete(g.consumers, task.Id)
+	g.reviews.Delete(task.Id)
+	g.expedites.Delete(task.Id)
 }
 
 // observeProducer takes the task with the given id, which is nil unless it is live.
@@ -143,14 +166,14 @@ func (g *Graph) observeProducer(id uint64, task *ledgerpb.Task) {
 		return
 	}
 	node.isLive = task != nil
-	for consumerID := range node.consumerIDs {
+	for _, blocked := range node.compactConsumers() {
 		if node.isLive {
-			g.unfinishedCounts[consumerID]++
+			blocked.unfinishedCount++
 			continue
 		}
-		g.unfinishedCounts[consumerID]--
-		if g.unfinishedCounts[consumerID] == 0 {
-			g.reviews.Insert(consumerID)
+		blocked.unfinishedCount--
+		if blocked.unfinishedCount == 0 {
+			g.reviews.Insert(blocked.id)
 		}
 	}
 }
@@ -160,8 +183,8 @@ func (g *Graph) observeMarker(id uint64) {
 		g.markers.Insert(id)
 		return
 	}
-	for consumerID := range g.producers[id].consumerIDs {
-		g.reviews.Insert(consumerID)
+	for _, blocked := range g.producers[id].compactConsumers() {
+		g.reviews.Insert(blocked.id)
 	}
 }
 
@@ -226,7 +249,7 @@ func (g *Graph) Tick(now int64) {
 }
 
 func (g *Graph) reviewConsumer(now int64, task *ledgerpb.Task) {
-	isReady := g.unfinishedCounts[task.Id] == 0 && !lifecycle.IsAwaitingApproval(task)
+	isReady := g.consumers[task.Id].unfinishedCount == 0 && !lifecycle.IsAwaitingApproval(task)
 	if !g.state.MayAdoptData(task) && (isReady || g.FindFailedProducer(task) != "") {
 		g.decider.ReviewBlockedTask(now, task)
 	}
