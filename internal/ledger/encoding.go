@@ -120,6 +120,9 @@ const (
 	TaskSpecField           protowire.Number = 4
 	TaskStatusField         protowire.Number = 6
 	SpecInputsField         protowire.Number = 13
+	SpecExecField           protowire.Number = 19
+	SpecPipelineField       protowire.Number = 80
+	PipelineGroupField      protowire.Number = 1
 )
 
 // FindNumber reads a varint field of an encoded message, and skips the fields before it.

@@ -18,8 +18,6 @@ type call struct {
 	commands []queuedCommand
 	lookup   *store.Lookup
 	results  []*ledgerpb.Result
-	// dependencyIndexes locates the dependencies of the commands in lookup.
-	dependencyIndexes map[store.RequestKey]int
 	// remaining counts the commands without a result.
 	remaining   int
 	arrivalTime int64
@@ -53,7 +51,6 @@ type queuedCommand struct {
 // newCall may run on any goroutine, best on the one that made the commands.
 func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*ledgerpb.Result, error)) *call {
 	c := &call{commands: make([]queuedCommand, len(commands)), lookup: lookup, results: make([]*ledgerpb.Result, len(commands)), done: done}
-	c.dependencyIndexes = indexDependencies(commands)
 	for index, command := range commands {
 		class, tenant := classifyCommand(command)
 		if index == 0 {

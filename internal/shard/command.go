@@ -34,7 +34,7 @@ const (
 // have committed, or with ErrNotLeader. A command that finds its queue full has
 // the result REFUSAL_EXHAUSTED. The tenants' commands of one call run in order.
 //
-// lookup is optional. It is the store's answer for ListRequestKeys(commands),
+// lookup is optional. It is the result of LookUpCommands,
 // obtained on another goroutine so that Step need not read the store.
 func (c *Core) Submit(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*ledgerpb.Result, error)) {
 	c.enqueueCall(newCall(commands, lookup, done))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -45,6 +46,7 @@ type Store interface {
 	DurableIndex() uint64
 	ListFullTenants() map[string]bool
 	FindFinishedTasks(keys []store.RequestKey) (*store.Lookup, error)
+	FindDependencies(keys []store.RequestKey) ([]*ledgerpb.Task, error)
 	InstallSnapshot(consensus.Position) error
 }
 

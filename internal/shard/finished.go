@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -28,6 +29,13 @@ type finishedTasks struct {
 	nextFloor uint64
 	// calls have a lookup that must stay valid while their commands are queued.
 	calls []*call
+	holds []*floorHold
+}
+
+// floorHold keeps the floor from passing sequence while another goroutine makes a long lookup.
+type floorHold struct {
+	sequence   uint64
+	isReleased atomic.Bool
 }
 
 type finishedTask struct{ sequence, hash uint64 }
@@ -102,6 +110,8 @@ func (f *finishedTasks) canUseLookup(lookup *store.Lookup) bool {
 
 func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) }
 
+func (f *finishedTasks) holdFloor(hold *floorHold) { f.holds = append(f.holds, hold) }
+
 // discardAfter forgets the tasks of reverted transactions.
 func (f *finishedTasks) discardAfter(sequence uint64) {
 	for f.order.count() > 0 && f.order.list()[f.order.count()-1].sequence > sequence {
@@ -115,6 +125,10 @@ func (f *finishedTasks) trim(writtenSequence uint64) {
 	f.calls = slices.DeleteFunc(f.calls, func(call *call) bool { return call.remaining <= 0 })
 	for _, call := range f.calls {
 		floor = min(floor, call.lookup.Sequence)
+	}
+	f.holds = slices.DeleteFunc(f.holds, func(hold *floorHold) bool { return hold.isReleased.Load() })
+	for _, hold := range f.holds {
+		floor = min(floor, hold.sequence)
 	}
 	f.floor, f.nextFloor = max(f.floor, floor), writtenSequence
 	for f.batches.count() > 0 && f.batches.list()[0].lastSequence <= f.floor {
@@ -152,13 +166,9 @@ func getRequestKey(command *ledgerpb.Command) store.RequestKey {
 	return store.RequestKey{Tenant: key.GetTenant(), RequestID: key.GetRequestId()}
 }
 
-// ListRequestKeys returns the task that each command names, or the zero key, and then their dependencies.
+// ListRequestKeys returns the task that each command names, or the zero key.
 func ListRequestKeys(commands []*ledgerpb.Command) []store.RequestKey {
-	dependencyIndexes := indexDependencies(commands)
-	keys := make([]store.RequestKey, len(commands)+len(dependencyIndexes))
-	for key, index := range dependencyIndexes {
-		keys[index] = key
-	}
+	keys := make([]store.RequestKey, len(commands))
 	for index, command := range commands {
 		keys[index] = getRequestKey(command)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -17,8 +18,28 @@ func getAmendment(command *ledgerpb.Command) *ledgerpb.AmendCommand {
 	return command.GetRequeue()
 }
 
-// listDependencyKeys yields the tasks on which spec, which may be nil, depends.
-func listDependencyKeys(tenant string, spec *ledgerpb.Spec) iter.Seq[store.RequestKey] {
+// maxUnreadDependencies is how many dependencies of one command Step may read from the store.
+const maxUnreadDependencies = 16
+
+// getDependentSubmission returns the submission in command if the planner resolves its dependencies, or nil.
+func getDependentSubmission(command *ledgerpb.Command) *ledgerpb.SubmitCommand {
+	if submit := command.GetSubmit(); submit.GetSpec().GetPipeline() != nil && submit.ForwardTo == nil {
+		return submit
+	}
+	return nil
+}
+
+func mayHaveDependencies(command *ledgerpb.Command) bool {
+	return command.GetRequeue() != nil || getDependentSubmission(command) != nil
+}
+
+// listDependencyKeys yields the dependencies that command needs. finished is the task that it names, or nil.
+func listDependencyKeys(command *ledgerpb.Command, finished *ledgerpb.Task) iter.Seq[store.RequestKey] {
+	submit := getDependentSubmission(command)
+	tenant, spec := submit.GetTenant(), submit.GetSpec()
+	if command.GetRequeue() != nil {
+		tenant, spec = finished.GetTenant(), finished.GetSpec()
+	}
 	return func(yield func(store.RequestKey) bool) {
 		for requestID := range ledger.ListDependencies(spec) {
 			if !yield(store.RequestKey{Tenant: tenant, RequestID: requestID}) {
@@ -28,36 +49,16 @@ func listDependencyKeys(tenant string, spec *ledgerpb.Spec) iter.Seq[store.Reque
 	}
 }
 
-// indexDependencies numbers the distinct dependencies of the submissions in commands, from len(commands) on. It returns nil if there is none.
-func indexDependencies(commands []*ledgerpb.Command) (indexes map[store.RequestKey]int) {
-	for _, command := range commands {
-		submit := command.GetSubmit()
-		if submit.GetSpec().GetPipeline() == nil || submit.ForwardTo != nil {
-			continue
-		}
-		for key := range listDependencyKeys(submit.Tenant, submit.Spec) {
-			if indexes == nil {
-				indexes = map[store.RequestKey]int{}
-			}
-			if _, found := indexes[key]; !found {
-				indexes[key] = len(commands) + len(indexes)
-			}
-		}
-	}
-	return indexes
-}
-
 // executeCommand answers a command from finished, the finished task or pointer that it names, or else runs it in the planner.
 func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledgerpb.Task) (result *ledgerpb.Result, err error) {
-	command, related := queued.command, map[string]*ledgerpb.Task(nil)
+	command := queued.command
 	switch {
 	case finished != nil && getAmendment(command) == nil:
 		result = c.planner.RecordAnswer(now, command, finished, answerFromFinishedTask(command, finished))
 	case finished != nil && finished.Status != ledgerpb.Status_STATUS_FORWARDED && !c.hasExpired(finished, now):
-		related, err = c.findFinishedDependencies(queued.call, finished.Tenant, finished.Spec)
-		related[finished.RequestId] = finished
-	case queued.call.dependencyIndexes != nil && command.GetSubmit() != nil && command.GetSubmit().ForwardTo == nil:
-		related, err = c.findFinishedDependencies(queued.call, command.GetSubmit().Tenant, command.GetSubmit().Spec)
+		result, err = c.executeWithDependencies(now, queued, finished)
+	case getDependentSubmission(command) != nil:
+		result, err = c.executeWithDependencies(now, queued, nil)
 	case c.state.IsReconciling() && command.GetReport().GetInventory() != nil:
 		if err = c.repeatLostRequeues(now, command.GetReport().GetInventory()); err == nil {
 			result = c.planner.Execute(now, command)
@@ -65,39 +66,45 @@ func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledger
 	default:
 		result = c.planner.Execute(now, command)
 	}
-	if related != nil && err == nil {
-		result = c.planner.ExecuteWithFinished(now, command, related)
-	}
 	c.collectChanges()
 	return result, err
 }
 
-// findFinishedDependencies returns a map, also with an error. It may have an obsolete record of a task that is live again.
-func (c *Core) findFinishedDependencies(call *call, tenant string, spec *ledgerpb.Spec) (map[string]*ledgerpb.Task, error) {
+// executeWithDependencies gives the planner finished, which may be nil, and the command's finished
+// dependencies. Those may include an obsolete record of a task that is live again.
+func (c *Core) executeWithDependencies(now int64, queued *queuedCommand, finished *ledgerpb.Task) (*ledgerpb.Result, error) {
+	var stored map[store.RequestKey]*ledgerpb.Task
+	if lookup := queued.call.lookup; c.finished.canUseLookup(lookup) {
+		stored = lookup.Dependencies
+	}
 	tasks := map[string]*ledgerpb.Task{}
 	var unread []store.RequestKey
-	for key := range listDependencyKeys(tenant, spec) {
-		task, err := c.findRecentTask(key, ledger.HashRequest(key.Tenant, key.RequestID))
+	for key := range listDependencyKeys(queued.command, finished) {
+		recent, err := c.findRecentTask(key, ledger.HashRequest(key.Tenant, key.RequestID))
 		if err != nil {
-			return tasks, err
+			return nil, err
 		}
-		switch index, isLookedUp := call.dependencyIndexes[key]; {
-		case task != nil:
-			tasks[key.RequestID] = task
-		case isLookedUp && c.finished.canUseLookup(call.lookup):
-			tasks[key.RequestID] = call.lookup.Tasks[index]
-		default:
+		if task, isRead := stored[key]; recent != nil || task != nil {
+			tasks[key.RequestID] = cmp.Or(recent, task)
+		} else if !isRead && c.state.FindTask(key.Tenant, key.RequestID) == nil {
 			unread = append(unread, key)
 		}
 	}
-	lookup, err := c.store.FindFinishedTasks(unread)
+	// The task has finished since the lookup, or a snapshot has replaced the store. A retry has a new lookup.
+	if len(unread) > maxUnreadDependencies {
+		return c.refuseOverload("the dependencies of the task must be read again"), nil
+	}
+	dependencies, err := c.store.FindDependencies(unread)
 	if err != nil {
-		return tasks, err
+		return nil, err
 	}
 	for index, key := range unread {
-		tasks[key.RequestID] = lookup.Tasks[index]
+		tasks[key.RequestID] = dependencies[index]
 	}
-	return tasks, nil
+	if finished != nil {
+		tasks[finished.RequestId] = finished
+	}
+	return c.planner.ExecuteWithFinished(now, queued.command, tasks), nil
 }
 
 // repeatLostRequeues shows the planner each finished task of which inventory lists a version that the ledger lacks.

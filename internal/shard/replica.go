@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -289,13 +288,11 @@ func (r *Replica) Execute(ctx context.Context, commands []*ledgerpb.Command) ([]
 	if r.LeaderView().Term == 0 {
 		return nil, ErrNotLeader
 	}
-	var lookup *store.Lookup
-	keys := ListRequestKeys(commands)
-	if slices.ContainsFunc(keys, func(key store.RequestKey) bool { return key != store.RequestKey{} }) {
-		var err error
-		if lookup, err = r.store.FindFinishedTasks(keys); err != nil {
-			return nil, r.convertStoreError(err)
-		}
+	hold := &floorHold{}
+	defer hold.isReleased.Store(true)
+	lookup, err := r.lookUpCommands(ctx, commands, hold)
+	if err != nil {
+		return nil, r.convertStoreError(err)
 	}
 	var results []*ledgerpb.Result
 	done := make(chan error, 1)

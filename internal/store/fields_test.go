@@ -16,7 +16,8 @@ func TestFieldNumbersMatchDescriptors(t *testing.T) {
 	for message, numbers := range map[proto.Message]map[protoreflect.Name]protowire.Number{
 		&storepb.Batch{}:        {"format_version": ledger.BatchFormatVersionField, "transactions": ledger.BatchTransactionsField},
 		&ledgerpb.Transaction{}: {"tasks": ledger.TransactionTasksField},
-		&ledgerpb.Spec{}:        {"inputs": ledger.SpecInputsField},
+		&ledgerpb.Spec{}:        {"inputs": ledger.SpecInputsField, "exec": ledger.SpecExecField, "pipeline": ledger.SpecPipelineField},
+		&ledgerpb.Pipeline{}:    {"group": ledger.PipelineGroupField},
 		&ledgerpb.Task{}: {
 			"id": ledger.TaskIDField, "tenant": ledger.TaskTenantField, "request_id": ledger.TaskRequestIDField,
 			"spec": ledger.TaskSpecField, "status": ledger.TaskStatusField,

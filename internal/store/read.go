@@ -27,6 +27,8 @@ type Lookup struct {
 	Sequence uint64
 	// Tasks is parallel to the keys, and holds nil for a live or unknown task.
 	Tasks []*ledgerpb.Task
+	// Dependencies may hold the results of a later FindDependencies, including the nil ones.
+	Dependencies map[RequestKey]*ledgerpb.Task
 }
 
 // RequestKey identifies a task to its tenant.

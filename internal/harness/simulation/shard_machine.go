@@ -113,7 +113,7 @@ func (w *fleetWorkload) callServer(from string, target *server, checker *ledgerC
 		// As in production, the lookup precedes the submission, and may be outdated by then.
 		var lookup *store.Lookup
 		if w.DrawPercent(70) {
-			lookup, _ = m.store.FindFinishedTasks(shard.ListRequestKeys(commands))
+			lookup, _ = shard.LookUpCommands(m.store, commands)
 		}
 		target.process.Schedule(world.DrawOne(w.World, 0, 0, 0, 300*time.Millisecond), func() {
 			m.hasInput = true

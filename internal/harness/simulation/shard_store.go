@@ -75,6 +75,11 @@ func (s *shardStore) FindFinishedTasks(keys []store.RequestKey) (*store.Lookup, 
 	return lookup, nil
 }
 
+func (s *shardStore) FindDependencies(keys []store.RequestKey) ([]*ledgerpb.Task, error) {
+	lookup, err := s.FindFinishedTasks(keys)
+	return lookup.Tasks, err
+}
+
 // findLastRecord returns the last task or pointer of a request ID, or nil. Request IDs are unique among the tenants.
 func findLastRecord(transactions []*ledgerpb.Transaction, requestID string) *ledgerpb.Task {
 	for _, transaction := range slices.Backward(transactions) {
