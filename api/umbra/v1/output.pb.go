@@ -77,8 +77,11 @@ type ListOutputsRequest struct {
 	// List the regular files of the last checkpoint of a failed or rejected task instead.
 	// A byte of a name that is not UTF-8 appears as %XX.
 	CheckpointState bool `protobuf:"varint,3,opt,name=checkpoint_state,json=checkpointState,proto3" json:"checkpoint_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, even to "", the response is one page of the names after this one. Otherwise it is
+	// the whole list, and the call fails with FAILED_PRECONDITION if the names exceed 64 MiB.
+	AfterName     *string `protobuf:"bytes,4,opt,name=after_name,json=afterName,proto3,oneof" json:"after_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOutputsRequest) Reset() {
@@ -132,10 +135,19 @@ func (x *ListOutputsRequest) GetCheckpointState() bool {
 	return false
 }
 
+func (x *ListOutputsRequest) GetAfterName() string {
+	if x != nil && x.AfterName != nil {
+		return *x.AfterName
+	}
+	return ""
+}
+
 type ListOutputsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of name.
-	Outputs       []*OutputFile `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Outputs []*OutputFile `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// Another page follows the last name of outputs.
+	HasMore       bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +187,13 @@ func (x *ListOutputsResponse) GetOutputs() []*OutputFile {
 		return x.Outputs
 	}
 	return nil
+}
+
+func (x *ListOutputsResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type OutputFile struct {
@@ -647,14 +666,18 @@ var File_umbra_v1_output_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_output_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/output.proto\x12\bumbra.v1\"v\n" +
+	"\x15umbra/v1/output.proto\x12\bumbra.v1\"\xa9\x01\n" +
 	"\x12ListOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12)\n" +
-	"\x10checkpoint_state\x18\x03 \x01(\bR\x0fcheckpointState\"E\n" +
+	"\x10checkpoint_state\x18\x03 \x01(\bR\x0fcheckpointState\x12\"\n" +
+	"\n" +
+	"after_name\x18\x04 \x01(\tH\x00R\tafterName\x88\x01\x01B\r\n" +
+	"\v_after_name\"`\n" +
 	"\x13ListOutputsResponse\x12.\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x14.umbra.v1.OutputFileR\aoutputs\"?\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x14.umbra.v1.OutputFileR\aoutputs\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"?\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -751,6 +774,7 @@ func file_umbra_v1_output_proto_init() {
 	if File_umbra_v1_output_proto != nil {
 		return
 	}
+	file_umbra_v1_output_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

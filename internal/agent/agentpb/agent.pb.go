@@ -123,7 +123,9 @@ type SessionRequest struct {
 	Registrations []*ledgerpb.Registration `protobuf:"bytes,2,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Reports       []*NumberedReport        `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The agent has a SpecCache, so updates may omit a large spec that the stream has carried. Read from the first request only.
-	CachesSpecs   bool `protobuf:"varint,10,opt,name=caches_specs,json=cachesSpecs,proto3" json:"caches_specs,omitempty"`
+	CachesSpecs bool `protobuf:"varint,10,opt,name=caches_specs,json=cachesSpecs,proto3" json:"caches_specs,omitempty"`
+	// The agent accepts tasks in a partial update. Read from the first request only.
+	JoinsTasks    bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *SessionRequest) GetReports() []*NumberedReport {
 func (x *SessionRequest) GetCachesSpecs() bool {
 	if x != nil {
 		return x.CachesSpecs
+	}
+	return false
+}
+
+func (x *SessionRequest) GetJoinsTasks() bool {
+	if x != nil {
+		return x.JoinsTasks
 	}
 	return false
 }
@@ -350,7 +359,7 @@ type ScheduleUpdate struct {
 	RemovedObjectIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_object_ids,json=removedObjectIds,proto3" json:"removed_object_ids,omitempty"`
 	// Set in a full update, and whenever a flag changes.
 	Flags *ScheduleFlags `protobuf:"bytes,9,opt,name=flags,proto3" json:"flags,omitempty"`
-	// The update holds only objects, which belong to the next one that is not partial.
+	// The update holds only objects or tasks, which belong to the next one that is not partial.
 	Partial       bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -774,13 +783,15 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x16LocatePlatformsRequest\x12\x1c\n" +
 	"\tplatforms\x18\x01 \x03(\tR\tplatforms\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xc2\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xe3\x01\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
 	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12!\n" +
 	"\fcaches_specs\x18\n" +
-	" \x01(\bR\vcachesSpecs\"V\n" +
+	" \x01(\bR\vcachesSpecs\x12\x1f\n" +
+	"\vjoins_tasks\x18\x1e \x01(\bR\n" +
+	"joinsTasks\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb9\x02\n" +

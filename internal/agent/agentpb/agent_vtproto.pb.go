@@ -50,6 +50,18 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JoinsTasks {
+		i--
+		if m.JoinsTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.CachesSpecs {
 		i--
 		if m.CachesSpecs {
@@ -658,6 +670,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.CachesSpecs {
 		n += 2
 	}
+	if m.JoinsTasks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1010,6 +1025,26 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CachesSpecs = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinsTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinsTasks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -995,7 +995,9 @@ type WatchRequest struct {
 	Tasks *storepb.TaskFilter `protobuf:"bytes,2,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	Cells bool                `protobuf:"varint,3,opt,name=cells,proto3" json:"cells,omitempty"`
 	// A deleted setting has an empty value.
-	Settings      bool `protobuf:"varint,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings bool `protobuf:"varint,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// If set, the result may end within a large transaction, and omits this many tasks of the transaction after+1.
+	TaskOffset    *uint32 `protobuf:"varint,5,opt,name=task_offset,json=taskOffset,proto3,oneof" json:"task_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,13 +1060,22 @@ func (x *WatchRequest) GetSettings() bool {
 	return false
 }
 
+func (x *WatchRequest) GetTaskOffset() uint32 {
+	if x != nil && x.TaskOffset != nil {
+		return *x.TaskOffset
+	}
+	return 0
+}
+
 // WatchResult holds, in order, the transactions that have a selected record,
 // each reduced to those records.
 type WatchResult struct {
 	state        protoimpl.MessageState  `protogen:"open.v1"`
 	Transactions []*ledgerpb.Transaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The last sequence examined: the next request's after.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The next request's task_offset.
+	TaskOffset    uint32 `protobuf:"varint,3,opt,name=task_offset,json=taskOffset,proto3" json:"task_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1120,13 @@ func (x *WatchResult) GetTransactions() []*ledgerpb.Transaction {
 func (x *WatchResult) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WatchResult) GetTaskOffset() uint32 {
+	if x != nil {
+		return x.TaskOffset
 	}
 	return 0
 }
@@ -1196,15 +1214,20 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
 	"heat_limit\x18\x03 \x01(\x03R\theatLimit\x12%\n" +
 	"\x0ereserved_power\x18\x04 \x01(\x03R\rreservedPower\x12#\n" +
-	"\rreserved_heat\x18\x05 \x01(\x03R\freservedHeat\"\x85\x01\n" +
+	"\rreserved_heat\x18\x05 \x01(\x03R\freservedHeat\"\xbb\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12-\n" +
 	"\x05tasks\x18\x02 \x01(\v2\x17.umbra.store.TaskFilterR\x05tasks\x12\x14\n" +
 	"\x05cells\x18\x03 \x01(\bR\x05cells\x12\x1a\n" +
-	"\bsettings\x18\x04 \x01(\bR\bsettings\"h\n" +
+	"\bsettings\x18\x04 \x01(\bR\bsettings\x12$\n" +
+	"\vtask_offset\x18\x05 \x01(\rH\x00R\n" +
+	"taskOffset\x88\x01\x01B\x0e\n" +
+	"\f_task_offset\"\x89\x01\n" +
 	"\vWatchResult\x12=\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequenceB8Z6github.com/kobalt-orbital/umbra/internal/shard/shardpbb\x06proto3"
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vtask_offset\x18\x03 \x01(\rR\n" +
+	"taskOffsetB8Z6github.com/kobalt-orbital/umbra/internal/shard/shardpbb\x06proto3"
 
 var (
 	file_shard_shardpb_query_proto_rawDescOnce sync.Once
@@ -1300,6 +1323,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_QuotaLimitedTenants)(nil),
 		(*Query_RefusedCalls)(nil),
 	}
+	file_shard_shardpb_query_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1196,6 +1196,11 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TaskOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TaskOffset))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Settings {
 		i--
 		if m.Settings {
@@ -1275,6 +1280,11 @@ func (m *WatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TaskOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskOffset))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -1887,6 +1897,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if m.Settings {
 		n += 2
 	}
+	if m.TaskOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TaskOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1911,6 +1924,9 @@ func (m *WatchResult) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.TaskOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TaskOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4356,6 +4372,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settings = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskOffset", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TaskOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4464,6 +4500,25 @@ func (m *WatchResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskOffset", wireType)
+			}
+			m.TaskOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TaskOffset |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
