@@ -32,7 +32,8 @@ Three findings were the checker's or the runner's own.
 
 One failed task was no fault. Two of its three copies were corrupted and the third was rolled back within 1.3 s. The checker now
 accepts a lost checkpoint only if every holder had such a fault. When the same happened to a canary job, the run itself was wrong: it now
-corrupts the platform 5 s after the rollback, with a canary of its own.
+corrupts the platform 5 s after the rollback, with a canary of its own. Two more runs keep the overlap, with faults that destroy
+one platform or two cells. The original destroyed both at once, which no promise covers.
 
 ## Failover with 640 agents
 

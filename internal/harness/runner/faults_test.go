@@ -170,6 +170,17 @@ func newStepFault(at float64, step, action, target string) *scenario.Fault {
 	return event
 }
 
+// newOverlappingDiskFaults corrupts and rolls back disks at once, while a third is full and a fourth is slow.
+// The two targets together must be at most one platform or two cells, which is what a checkpoint survives.
+func newOverlappingDiskFaults(name, corruptedTarget, rolledBackCell string) faultRun {
+	return faultRun{name: name, loadSeconds: 18, events: []scenario.Event{
+		newCanary(0, "p0-c0", 10), newCanary(0, "p1-c0", 10), newCanary(0, "p2-c0", 10), newCanary(0, rolledBackCell, 10),
+		newFault(2, rollback, rolledBackCell, 4), newFault(3, fullDisk, "p1-c0", 5),
+		newSlowDisk(3, "p2-c0", 2, 5), newClockOffset(3, "p2-c1", 3600, 6),
+		newFault(5, corrupt, corruptedTarget, 0), newFault(5.1, kill, "p0-c0", 0),
+	}}
+}
+
 func listFaultRuns() []faultRun {
 	oscillation := []scenario.Event{newPowerStep(2, 0.05, "p2-c0", "p2-c1"), newPowerStep(9, 1, "p2")}
 	for step := range 40 {
@@ -198,6 +209,8 @@ func listFaultRuns() []faultRun {
 			// The corruption follows the repair of the rollback. Together they could destroy all three copies.
 			newCanary(6, "p0-c0", 10), newFault(11, corrupt, "p0", 0), newFault(11.1, kill, "p0-c0", 0),
 		}},
+		newOverlappingDiskFaults("disks_fail_while_a_platform_loses_data", "p0", "p0-c1"),
+		newOverlappingDiskFaults("disks_fail_while_two_cells_lose_data", "p0-c0", "p1-c1"),
 		{name: "chunks_corrupted_in_transit_and_at_rest", loadSeconds: 14, events: []scenario.Event{
 			// The first job's copies and its move are corrupted on the way. The second must resume from another platform's copy.
 			newCanary(0, "p1-c0", 10), newFault(0, scenario.ActionCorruptTransfer, "p1", 8), &scenario.Degrade{Header: atSecond(3), Cell: "p1-c0"},
