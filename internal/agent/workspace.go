@@ -179,8 +179,8 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 			return nil, err
 		}
 		restored, w.resumePoint = describeSnapshot(snapshot), resumePoint
-	} else if w.arrival != nil {
-		// The move failed and the task starts from nothing, so what was prepared is void.
+	} else {
+		// The task starts from nothing, so what a failed move has prepared or a failed removal has left is void.
 		w.staging.Release()
 		err = filetree.Remove(w.directory)
 	}

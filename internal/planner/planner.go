@@ -275,6 +275,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.acknowledgeCheckpoint(now, report.Cell, kind.Checkpoint)
 	case *ledgerpb.Report_MoveFailure:
 		return p.migrations.HandleMoveFailure(now, report.Cell, kind.MoveFailure)
+	case *ledgerpb.Report_MoveProgress:
+		return p.migrations.RenewMove(now, report.Cell, kind.MoveProgress)
 	case *ledgerpb.Report_Copy:
 		return p.replicas.RecordCopy(now, report.Cell, kind.Copy)
 	case *ledgerpb.Report_Inventory:

@@ -117,8 +117,8 @@ func (c *Cell) chooseCommit(j *job) {
 	case j.move != nil && (j.move.hasBegun() || j.hasFinalRequest()):
 	case isRequested && j.commit == nil:
 		c.beginCheckpoint(j, PurposeRequested)
-	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():
-		// The periodic transfer is held back, and the job must not wait behind it.
+	case isRequested && j.commit.purpose == PurposePeriodic && (c.IsPlatformEvacuating() || j.isReplicating()):
+		// An evacuation of this platform or of a receiver's holds the periodic transfer back, and the job must not wait behind it.
 		c.dropCommit(j)
 		j.commit = &commit{purpose: PurposeRequested}
 	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
@@ -142,6 +142,10 @@ func (c *Cell) isResumePointLost(j *job) bool {
 	return !c.findObject(j.id).mayRestore(content) && !slices.ContainsFunc(record.Replicas, func(replica *ledgerpb.Replica) bool {
 		return ledger.CompareVersions(replica.Point, content) == 0 || replica.Verified && ledger.CompareVersions(record.Content, content) == 0
 	})
+}
+
+func (j *job) isReplicating() bool {
+	return j.operation != nil && j.operation.Kind == OperationReplicate
 }
 
 func (c *Cell) dropCommit(j *job) {

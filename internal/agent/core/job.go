@@ -154,6 +154,9 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting {
 		c.startInstance(j)
 	}
+	if j.phase == phaseStarting && j.task.Move != nil {
+		c.reportRestoreWait(j)
+	}
 	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= getRequestedWork(j.task) {
 		c.endCompletedWork(j)
 	}
@@ -161,6 +164,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.followMove(j)
 		c.followGracePeriod(j)
 		c.advanceCommit(j)
+		c.reportMoveProgress(j)
 		c.reportEnd(j)
 	}
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()

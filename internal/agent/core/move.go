@@ -1,9 +1,12 @@
 package core
 
 import (
+	"cmp"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
@@ -21,6 +24,9 @@ const (
 	maxPartCount = 16
 	// maxDisconnectedPause outlasts a failover.
 	maxDisconnectedPause = 3_000
+	moveProgressInterval = 5_000
+	// unknownLinkRate leaves the pace to the receivers until the first reading, which a failed sensor may never give.
+	unknownLinkRate = 1 << 40
 )
 
 // moveState is the progress of a move on its source.
@@ -58,6 +64,8 @@ type move struct {
 	mayResume bool
 	// resumeAt is when that is decided, or 0 before the handoff's replication.
 	resumeAt int64
+	// progressAt is the earliest time of the next MoveProgressReport.
+	progressAt int64
 }
 
 // hasBegun reports whether the move has replaced the job's other commits.
@@ -91,7 +99,7 @@ func (c *Cell) followMove(j *job) {
 		c.dropMove(j)
 	}
 	if j.move == nil && attempt != 0 && j.phase == phaseRunning {
-		j.move = &move{attempt: attempt, crossesTwice: len(j.task.Spec.Platforms) == 1 && len(j.task.Move.Chain) > 1}
+		j.move = &move{attempt: attempt, progressAt: c.now + moveProgressInterval, crossesTwice: len(j.task.Spec.Platforms) == 1 && len(j.task.Move.Chain) > 1}
 		c.countMove(j, 1)
 	}
 }
@@ -117,7 +125,7 @@ func (c *Cell) computeSendRate() int64 {
 	if c.moveCount > 0 && c.moveCount == c.twiceCrossingCount {
 		return c.budget.reading.LinkRate / 2
 	}
-	return c.budget.reading.LinkRate
+	return cmp.Or(c.budget.reading.LinkRate, unknownLinkRate)
 }
 
 // advanceMove begins the job's move, or ends a pause that has become too long.
@@ -137,6 +145,17 @@ func (c *Cell) advanceMove(j *job) {
 		m.resumptionCount++
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
 	}
+}
+
+// reportMoveProgress keeps the planner from aborting a move whose transfer is only slow. One that stalls fails by itself.
+func (c *Cell) reportMoveProgress(j *job) {
+	m := j.move
+	if m == nil || !m.hasBegun() || j.operation == nil || len(j.operation.Cells) == 0 || !c.isDue(j, m.progressAt) {
+		return
+	}
+	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveProgress{MoveProgress: &ledgerpb.MoveProgressReport{Instance: j.getInstance(), MoveAttempt: m.attempt}}})
+	m.progressAt = c.now + moveProgressInterval
+	j.wakeBy(m.progressAt)
 }
 
 // limitHandoff sets the time at which the job resumes, if the replication that it begins now is that of a handoff.

@@ -12,6 +12,9 @@ import (
 // full schedule may cause thousands.
 const maxLocalOperations = 4
 
+// fetchFailureTimeout is for how long every holder may fail a fetch before the cell takes the fault for its own.
+const fetchFailureTimeout = 5_000
+
 // maxSalvageDelay bounds the time between two attempts to combine damaged copies. Each reads the whole local one.
 const maxSalvageDelay = 10 * 60_000
 
@@ -56,6 +59,8 @@ type object struct {
 	isCancelled bool
 	isQueued    bool
 	retry       backoff
+	// firstAttemptAt is when the operation began that retry counts the failures of.
+	firstAttemptAt int64
 }
 
 // versionCheck is the version that the cell last looked for, and whether it was there.
@@ -284,6 +289,9 @@ func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	operation.ID = o.id
 	o.operation = operation
 	o.isCancelled = false
+	if o.retry.failureCount == 0 {
+		o.firstAttemptAt = c.now
+	}
 	operation.DataBytes = o.record.GetReservedBytes()
 	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling() || operation.IsPoint && operation.Kind == OperationFetch
 	operation.SavesScrubPosition = operation.Scrub && o.id == c.store.scrubbedID
@@ -331,7 +339,8 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 		o.retry.recordFailureWithLimit(c.now, maxSalvageDelay)
 	case !o.isCancelled:
 		o.retry.recordFailure(c.now)
-		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
+		reachesNoHolder := result.Status == StatusLost && c.now-o.firstAttemptAt >= fetchFailureTimeout
+		if operation.Kind == OperationFetch && (reachesNoHolder || result.Status == StatusFailed && o.retry.failureCount > 2) {
 			c.reportReplicaFailure(o.id, c.config.Name)
 		}
 	}

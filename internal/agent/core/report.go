@@ -115,9 +115,9 @@ func (c *Cell) reportReplicaFailure(objectID uint64, failedCell string) {
 	}})
 }
 
-// reportRestoreWait tells the planner, unless a fetch is admitted, that the instance lacks its resume point.
+// reportRestoreWait tells the planner that the instance has not started, unless it is to stay and its fetch is admitted.
 func (c *Cell) reportRestoreWait(j *job) {
-	if isAnyFetching(c.findObject(j.id).getRecord(), []string{c.config.Name}) || !c.isDue(j, j.restoreReportAt) {
+	if j.task.Move == nil && isAnyFetching(c.findObject(j.id).getRecord(), []string{c.config.Name}) || !c.isDue(j, j.restoreReportAt) {
 		return
 	}
 	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_RestoreWait{RestoreWait: &ledgerpb.RestoreWaitReport{Instance: j.getInstance()}}})

@@ -12,8 +12,8 @@ import (
 )
 
 // A move is aborted after minMoveTimeout milliseconds plus moveTimeoutFactor
-// times the wire time of its own and the earlier moves of its platform. The
-// factor allows for receivers that heat limits to a sixteenth of the link.
+// times the wire time of its own and the earlier moves of its platform, unless
+// RenewMove extends it.
 const (
 	minMoveTimeout    = 30_000
 	moveTimeoutFactor = 20
@@ -213,11 +213,30 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 	if task.Move == nil || task.Move.Attempt != report.MoveAttempt {
 		return &ledgerpb.Result{}
 	}
-	if slices.Contains(task.Move.Chain, report.FailedCell) {
-		m.replicas.PenalizeCell(now, report.FailedCell)
+	// The fault may be that of a member that forwarded the data.
+	for _, name := range task.Move.Chain[:slices.Index(task.Move.Chain, report.FailedCell)+1] {
+		m.replicas.PenalizeCell(now, name)
 	}
 	m.moveRetryTimes[task.Id] = now + commit.ScanInterval
 	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+}
+
+// RenewMove extends a move that is about to expire, if its source is transferring and every receiver has heat to receive with.
+func (m *Manager) RenewMove(now int64, cellName string, report *ledgerpb.MoveProgressReport) *ledgerpb.Result {
+	old, refusal := m.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	isBlocked := func(name string) bool { return !replication.CanTakeCopy(now, m.state.Cell(name)) }
+	if old.Move == nil || old.Move.Attempt != report.MoveAttempt || old.Move.ExpiresAt > now+minMoveTimeout/2 || slices.ContainsFunc(old.Move.Chain, isBlocked) {
+		return commit.EmptyResult
+	}
+	task, move := lifecycle.CopyTask(old), ledger.CopyMessage(old.Move)
+	task.Move, move.ExpiresAt = move, now+minMoveTimeout
+	if move.Target != "" {
+		move.TransferHeat = max(0, min(move.TransferHeat, m.state.Cell(move.Target).Timeline.MinimumFree(max(now, old.Move.ExpiresAt), move.ExpiresAt).Heat))
+	}
+	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
 // abortStalledMoves continues the pass over the moves. It resumes the source

@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -35,6 +36,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		}
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
 			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, nil) == nil {
+			m.replaceUploadReplicas(now, old)
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		object.ExpiresAt = now + m.getObjectRetention()
@@ -60,6 +62,18 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		object.Deleted = true
 	}
 	return m.commitObject(now, object)
+}
+
+// replaceUploadReplicas replaces the unreachable replicas of an incomplete artifact, for the upload's next attempt.
+func (m *Manager) replaceUploadReplicas(now int64, old *ledgerpb.Object) {
+	object := proto.CloneOf(old)
+	for _, replica := range object.Replicas {
+		replica.Retiring = replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell)
+	}
+	if !proto.Equal(object, old) && !m.state.IsReconciling() {
+		m.PlanReplicas(now, object, nil)
+		m.commitObject(now, object)
+	}
 }
 
 // getPinExpiry returns until when the artifact is pinned. PinnedUntil is a deadline in another shard's time, so

@@ -94,11 +94,21 @@ func (m *Manager) RepairDueObjects(now int64) {
 	}
 }
 
-// RecordRestoreWait repairs the object of an instance that has not started, for want of its resume point.
+// RecordRestoreWait repairs the object of an instance that has not started. A move begins only after the
+// start, so an instance that must leave a cell that cannot receive its data is placed again instead.
 func (m *Manager) RecordRestoreWait(now int64, cellName string, report *ledgerpb.RestoreWaitReport) *ledgerpb.Result {
 	task, refusal := m.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
+	}
+	if task.Move != nil && cannotReceive(now, m.state.Cell(cellName)) {
+		released := lifecycle.CopyTask(task)
+		lifecycle.ReleaseCell(now, released)
+		m.planner.DecideOrReject(now, released, task.Move.Reason)
+		if m.committer.CommitTasks(now, released) == nil {
+			m.planner.RetryTask(now, task.Id)
+		}
+		return commit.EmptyResult
 	}
 	m.repairObject(now, task.Id, true)
 	return commit.EmptyResult

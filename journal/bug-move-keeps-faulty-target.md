@@ -1,0 +1,11 @@
+# A move kept a target that corrupted what it forwarded
+
+**Found by** an independent test of checkpoints.
+
+**Symptom.** 14 to 65 attempts in a row chose the same faulty target.
+
+**Cause.** The planner penalized only the cell that had issued no receipt, which was the next one in the chain.
+
+**Fix.** The members before it are penalized too, since the source cannot tell which side of a hop is at fault. A healthy target is then the last choice for 30 s.
+
+**Tests.** `planner.TestMoveAvoidsTargetWhoseForwardHasFailed`.
