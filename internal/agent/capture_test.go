@@ -130,6 +130,7 @@ func TestVersionHasTheOutputsAndTheWorkOfItsState(t *testing.T) {
 		"missing declared output": {func(p *scriptedProgram) {
 			p.declared, p.declaredErr = []*umbrav1.Output{{Name: "a"}, p.runStep("c")}, fs.ErrNotExist
 		}, success, "state=a work=1 entries=[a c] added=1 ahead=1"},
+		"full disk": {func(p *scriptedProgram) { p.declaredErr = syscall.ENOSPC }, success, core.StatusFailed.String()},
 		"success after a full disk": {func(p *scriptedProgram) {
 			p.declaredErr = syscall.ENOSPC
 			p.captureVersion(t.Context(), success)

@@ -61,12 +61,9 @@ func getSegmentPath(directory string, segment uint64) string {
 	return filepath.Join(directory, strconv.FormatUint(segment, 10))
 }
 
-// LoadKeys hashes the segments that an earlier process has stored, which the first Update would otherwise do.
-// The pages of a segment that it cannot read are stored again.
+// LoadKeys hashes the segments as they are now, so that the next Update stores each damaged or unreadable page again.
 func (s *Store) LoadKeys() error {
-	if s.segments != nil {
-		return nil
-	}
+	s.segments, s.locations = nil, nil
 	entries, err := os.ReadDir(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -121,7 +118,12 @@ func (s *Store) addKey(segment uint64, key pageKey) location {
 // Update replaces the image with the content of pages, of at most maxBytes. After an error the
 // directory holds no valid image until the next Update, which still stores only what has changed.
 func (s *Store) Update(pages io.Reader, maxBytes int64) error {
-	if err := errors.Join(s.LoadKeys(), os.MkdirAll(s.directory, 0o700)); err != nil {
+	if s.segments == nil {
+		if err := s.LoadKeys(); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
 	writer := &segmentWriter{store: s, firstSegment: s.lastSegment + 1}

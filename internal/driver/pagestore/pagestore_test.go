@@ -125,3 +125,18 @@ func FuzzParseIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestDamagedPageIsStoredAgain(t *testing.T) {
+	directory, image := t.TempDir(), make([]byte, 10*pageBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(image)
+	store := New(directory)
+	require.NoError(t, store.Update(bytes.NewReader(image), noLimit))
+	segment := require.Value(os.ReadFile(getSegmentPath(directory, 1)))
+	segment[3*pageBytes]++
+	require.NoError(t, os.WriteFile(getSegmentPath(directory, 1), segment, 0o600))
+
+	require.NoError(t, store.LoadKeys())
+	require.NoError(t, store.Update(bytes.NewReader(image), noLimit))
+
+	reopenStore(t, directory, image)
+}
