@@ -90,19 +90,48 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 		return refuseRejection(task)
 	case ledger.IsStarted(task):
 		restateDecision(now, task)
-	case ledger.HasAdvanceReservation(task) && isWindowInTime(task) && task.Spec.Priority <= old.Spec.Priority:
-		lifecycle.DecideTask(now, task, taskUpdated)
-	case ledger.HasAdvanceReservation(task) || task.StartedAt != 0:
-		// The retry that follows at once can use the window that this releases.
-		lifecycle.ReleaseCell(now, task)
+	case ledger.HasAdvanceReservation(task):
+		var hasWindow bool
+		if displaced, hasWindow = p.reviewWindow(now, old, task); !hasWindow {
+			return refuseAmendment(task, "it could not finish by deadline=%s in any window that is available", formatTime(task.Spec.Deadline))
+		}
+	case task.StartedAt != 0:
 		lifecycle.DeferOrReject(now, task, taskUpdated)
 	default:
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	}
+	keepPrecedence(old, task)
 	if ledger.IsFinished(task) {
 		return refuseRejection(task)
 	}
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+}
+
+// reviewWindow decides task, the updated record of old, which has an advance reservation. It returns
+// the next revisions of the preempted tasks, and false if no window meets the new deadline.
+func (p *Planner) reviewWindow(now int64, old, task *ledgerpb.Task) ([]*ledgerpb.Task, bool) {
+	if task.Spec.Deadline < old.Spec.Deadline && !isWindowInTime(task) {
+		return p.exchangeWindow(now, task, Never)
+	}
+	if task.Spec.Priority > old.Spec.Priority {
+		if displaced, isExchanged := p.exchangeWindow(now, task, lifecycle.GetReservationEnd(task)); isExchanged {
+			return displaced, true
+		}
+	}
+	lifecycle.DecideTask(now, task, taskUpdated)
+	return nil, true
+}
+
+// keepPrecedence gives the new decision of task the cause of old, if that has lost its reservation and task still lacks one that covers it.
+func keepPrecedence(old, task *ledgerpb.Task) {
+	if lifecycle.HasLostReservation(old) && needsWaiter(task) && !ledger.HasAdvanceReservation(task) && !ledger.IsFinished(task) && !lifecycle.IsHeld(task) {
+		setCause(task.Decision, lifecycle.GetCause(old))
+	}
+}
+
+func setCause(decision *ledgerpb.Decision, cause lifecycle.Cause) {
+	decision.Reason, decision.Resource = cause.Reason, cause.Resource
+	decision.Requested, decision.Available = cause.Requested, cause.Available
 }
 
 // isWindowInTime reports whether the task's advance reservation starts and ends within the margins of its deadline.
@@ -116,8 +145,7 @@ func restateDecision(now int64, task *ledgerpb.Task) {
 	decision.Version++
 	decision.DecidedAt = now
 	if ledger.IsAccepting(decision.Outcome) {
-		decision.Reason, decision.Resource = taskUpdated.Reason, taskUpdated.Resource
-		decision.Requested, decision.Available = 0, 0
+		setCause(decision, taskUpdated)
 	}
 	task.Decision = decision
 }

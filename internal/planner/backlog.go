@@ -246,6 +246,11 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 		}
 		w := p.backlog.deadlineTimers.first.waiter
 		task := lifecycle.CopyTask(p.state.Task(w.id))
+		if w.reservedCell != nil {
+			if victims := p.listDueEvictions(now, task); len(victims) > 0 {
+				_ = p.committer.CommitTasks(now, victims...)
+			}
+		}
 		switch {
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
 			p.setDeadlineTimer(w, now+vacancyPollInterval)
@@ -297,13 +302,18 @@ func (p *Planner) prefetchDueWaiters(now int64) {
 	}
 }
 
+// checkStart returns why the task's advance reservation may not start, whatever is vacant.
+func (p *Planner) checkStart(task *ledgerpb.Task) (lifecycle.Cause, bool) {
+	if cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
+		return cause, true
+	}
+	return p.checkHost(task, p.fleet.cells.Get(task.Cell))
+}
+
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
 func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
-	cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant))
-	if !isBlocked {
-		cause, isBlocked = p.checkHost(task, cell)
-	}
+	cause, isBlocked := p.checkStart(task)
 	if !isBlocked {
 		cause, isBlocked = p.checkVacancy(now, task)
 	}

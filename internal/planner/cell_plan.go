@@ -64,6 +64,8 @@ type preemptionCandidate struct {
 	// If canEvict, it may also take the footprint. eviction is the shortfall for which it has, or nil.
 	canEvict bool
 	eviction *timeline.Shortfall
+	// isEvictionScheduled is set if the instance stays until the incoming task starts.
+	isEvictionScheduled bool
 	// A relocatable candidate loses no work with its profile, because it continues on another cell.
 	isRelocatable bool
 	isChanged     bool
@@ -230,18 +232,14 @@ func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 		if victim == nil {
 			return
 		}
-		c.dropCandidate(victim, step.Start)
+		c.dropCandidate(victim)
 	}
 }
 
-// dropCandidate takes the profile from a running candidate. One that can use the time
-// until overcommitStart, to exit or to save its state, keeps that part.
-func (c *cellPlan) dropCandidate(candidate *preemptionCandidate, overcommitStart int64) {
-	var profile []timeline.Grant
-	if candidate.rank == classOverrun || candidate.task.Spec.StopGracePeriod > 0 {
-		profile = truncateProfile(candidate.profile, max(overcommitStart, candidate.graceEnd))
-	}
-	c.setProfile(candidate, profile)
+// dropCandidate takes the profile from a running candidate, from its first overcommit or the end of its grace period on.
+func (c *cellPlan) dropCandidate(candidate *preemptionCandidate) {
+	_, overcommit := c.findFirstOvercommit(candidate.profile)
+	c.setProfile(candidate, truncateProfile(candidate.profile, max(overcommit.Start, candidate.graceEnd)))
 	candidate.isDropped = true
 }
 
@@ -321,6 +319,9 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav
 	c.budget.RemoveProfile(candidate.profile)
 	cause := findShortfall(&c.budget, candidate.original[0].Start, task).WithReason(reason)
 	c.budget.AddProfile(candidate.profile)
+	if hasScheduledEviction(task) {
+		cause = lifecycle.GetCause(task)
+	}
 	switch {
 	case !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension:
 		lifecycle.WithdrawReservation(c.now, task)

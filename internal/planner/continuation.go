@@ -23,14 +23,13 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	if !lifecycle.IsConnected(p.state, task.Cell) || p.moveTask(now, old) {
 		return
 	}
-	if lifecycle.GetReservationEnd(task) > now {
-		p.prepareSuspension(now, old)
-		return
-	}
-	if !ledger.IsAccepting(task.Decision.Outcome) {
+	if p.prepareInterruption(now, old) || lifecycle.GetReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
 		return
 	}
 	cause := p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)
+	if p.findEvictionTime(now, task) != Never {
+		cause = lifecycle.GetCause(task)
+	}
 	lifecycle.ReplaceProfile(now, task, nil)
 	lifecycle.TrimOverrun(task, task.WorkDone)
 	if task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task)) {
@@ -42,22 +41,6 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		lifecycle.DecideTask(now, task, cause)
 	}
 	_ = p.committer.CommitTasks(now, task)
-}
-
-// prepareSuspension handles a started task whose reservation ends before its work. If it has yielded the rest and has
-// a stop signal, a move without a target lets it save its state in its last grace period, and so continue on any cell.
-func (p *Planner) prepareSuspension(now int64, task *ledgerpb.Task) {
-	retry := lifecycle.GetReservationEnd(task)
-	if gracePeriod := task.Spec.StopGracePeriod; gracePeriod > 0 && lifecycle.HasLostReservation(task) && now >= p.migrations.GetRetryTime(task.Id) {
-		if now < retry-gracePeriod {
-			retry -= gracePeriod
-		} else if p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Decision.Reason) {
-			return
-		}
-	}
-	if w := p.backlog.waiters[task.Id]; task.Spec.Exec != nil {
-		p.setRetry(w, min(w.retry.getKey(), retry))
-	}
 }
 
 // rejectIfDeadlineUnreachable rejects task, a new record of a started task, if it is so far behind that it cannot

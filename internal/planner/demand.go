@@ -88,6 +88,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := p.newContinuationDemand(now, task)
+		demand.End = min(demand.End, p.findEvictionTime(now, task))
 		cell.avoidFall(now, task, &demand)
 		return demand
 	}

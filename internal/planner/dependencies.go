@@ -146,14 +146,14 @@ func (p *Planner) ReviewBlockedTask(now int64, old *ledgerpb.Task) {
 	_ = p.committer.CommitTasks(now, append(displaced, task)...)
 }
 
-// ExpediteTask commits neededBy. A window that ends later is given up, so that the task gets a reservation again with its new urgency.
+// ExpediteTask commits neededBy. A window that ends later is exchanged for an earlier one, if there is one.
 func (p *Planner) ExpediteTask(now int64, old *ledgerpb.Task, neededBy int64) {
 	task := lifecycle.CopyTask(old)
 	task.NeededBy = neededBy
+	var displaced []*ledgerpb.Task
 	if ledger.HasAdvanceReservation(task) && lifecycle.GetReservationEnd(task) > neededBy &&
 		task.Reservation[0].Start > max(now+lifecycle.RejectionMargin, task.Spec.EarliestStart) {
-		lifecycle.ReleaseCell(now, task)
-		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED})
+		displaced, _ = p.exchangeWindow(now, task, lifecycle.GetReservationEnd(task))
 	}
-	_ = p.committer.CommitTasks(now, task)
+	_ = p.committer.CommitTasks(now, append(displaced, task)...)
 }

@@ -13,6 +13,9 @@ import (
 
 // Suspending a job frees its power and heat. Only evicting it frees its footprint: an advance
 // reservation is revoked, and an instance is fenced and later resumes from its checkpoint.
+//
+// An eviction for a window in the future is scheduled: the instance keeps its profile until that window,
+// whose start fences it. The timeline has the memory of both meanwhile, so no third task can reserve it.
 
 // addOccupants completes the candidates of the plan for a task that needs footprint. It adds the
 // instances without a profile, and the advance reservations that only hold storage on the cell.
@@ -46,6 +49,7 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 // timeline and at present, and reports whether it has.
 func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
 	immediateFootprint, vacancy := getImmediateFootprint(c.now, task, c.cell, occupation), c.cell.GetVacancy()
+	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Slots <= vacancy.Slots
 	for {
 		shortfall, time := c.budget.FindShortfall(occupation)
 		getRelief := func(candidate *preemptionCandidate) timeline.Load {
@@ -65,7 +69,11 @@ func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Gran
 			return false
 		}
 		vacancy = vacancy.Plus(c.getImmediateRelief(victim))
-		c.setProfile(victim, nil)
+		var profile []timeline.Grant
+		if victim.isEvictionScheduled = canSchedule && victim.isRunning; victim.isEvictionScheduled {
+			profile = truncateProfile(victim.profile, occupation.Start)
+		}
+		c.setProfile(victim, profile)
 		c.budget.RemoveGrant(c.getOccupation(victim))
 		victim.eviction = &shortfall
 	}
@@ -127,14 +135,78 @@ func (c *cellPlan) findVacancyEnd(candidate *preemptionCandidate) int64 {
 	return end
 }
 
-// reviseEvictedCandidate returns the next revision of an evicted candidate, which waits for another placement.
+// reviseEvictedCandidate returns the next revision of an evicted candidate.
 func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, reason umbrav1.ReasonCode) *ledgerpb.Task {
 	task := lifecycle.CopyTask(candidate.task)
-	lifecycle.ReleaseCell(c.now, task)
-	task.StorageCells = nil
+	if candidate.isEvictionScheduled {
+		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
+	} else {
+		lifecycle.ReleaseCell(c.now, task)
+		task.StorageCells = nil
+	}
 	// What the incoming task leaves of the resource was less than the candidate's part of it.
 	requested := c.getOccupation(candidate).Load.Get(candidate.eviction.Resource)
 	blockingCause, _ := lifecycle.ToCause(timeline.Shortfall{Resource: candidate.eviction.Resource, Requested: requested, Available: requested - candidate.eviction.GetDeficit()})
 	lifecycle.DeferOrReject(c.now, task, blockingCause.WithReason(reason))
 	return task
+}
+
+// reserveSaveTimes adds to fixed the memory of each running candidate for as long as it needs to
+// save its work before an eviction. It adds none if demand would then not fit.
+func (c *cellPlan) reserveSaveTimes(fixed *timeline.Timeline, demand *timeline.Demand) {
+	if demand.Footprint.Memory == 0 {
+		return
+	}
+	var grants []timeline.Grant
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		if task := candidate.task; candidate.isRunning && candidate.canEvict && task.Spec.MemoryBytes > 0 && canSaveOnRequest(c.now, task) {
+			grants = append(grants, timeline.Grant{Start: c.now, End: c.now + c.planner.estimateSaveTime(task), Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
+		}
+	}
+	if len(grants) == 0 {
+		return
+	}
+	fixed.AddProfile(grants)
+	if _, found := fixed.Fit(demand, nil); !found {
+		fixed.RemoveProfile(grants)
+	}
+}
+
+// hasScheduledEviction reports whether the task's instance has yielded its memory to a window that has not begun.
+func hasScheduledEviction(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) && !task.HasJobEnded &&
+		task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Resource == umbrav1.Resource_RESOURCE_MEMORY
+}
+
+// findEvictionTime returns when a scheduled eviction ends the task's instance. It returns Never if there is none, or no window needs it any more.
+func (p *Planner) findEvictionTime(now int64, task *ledgerpb.Task) int64 {
+	if !hasScheduledEviction(task) {
+		return Never
+	}
+	memory := timeline.Grant{Start: now, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}}
+	_, time := p.state.Cell(task.Cell).Timeline.FindConflict(memory)
+	return time
+}
+
+// listDueEvictions returns the next revisions of the instances that the start of the task's advance reservation evicts.
+func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
+	cell := p.state.Cell(task.Cell)
+	missingBytes := task.Spec.MemoryBytes - cell.GetVacancy().Memory
+	if missingBytes <= 0 {
+		return nil
+	}
+	if _, isBlocked := p.checkStart(task); isBlocked {
+		return nil
+	}
+	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
+	for old := range cell.StartedTasks {
+		if missingBytes > 0 && old.Cell == cell.Name && hasScheduledEviction(old) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
+			victim := lifecycle.CopyTask(old)
+			lifecycle.ReleaseCell(now, victim)
+			lifecycle.DeferOrReject(now, victim, lifecycle.GetCause(old))
+			victims, missingBytes = append(victims, victim), missingBytes-old.Spec.MemoryBytes
+		}
+	}
+	return victims
 }

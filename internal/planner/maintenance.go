@@ -10,15 +10,19 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A maintenance window has no power for customers, so every profile avoids it. The cell
 // also drains ahead of it, since a job that is only suspended would not survive a switch-off.
 const (
 	maxMaintenanceWindows = 16
-	// The drain begins minDrainLead milliseconds, plus drainLeadFactor times the wire time of the cell's data, before the window.
+	// The drain begins minDrainLead milliseconds, plus drainLeadFactor times the wire time of the cell's data,
+	// plus the longest grace period of the jobs that must move, before the window.
 	minDrainLead    = 10_000
 	drainLeadFactor = 3
+	// maxGracePeriod is the limit of Spec.StopGracePeriod.
+	maxGracePeriod = 10 * 60_000
 	// maintenanceInterval is the milliseconds between two checks of the cells that have windows.
 	maintenanceInterval = 1_000
 )
@@ -109,8 +113,48 @@ func (p *Planner) isDrainDue(now int64, cell *ledger.Cell, record *ledgerpb.Cell
 	if record.Draining || len(record.MaintenanceWindows) == 0 {
 		return false
 	}
-	wireTime := p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
-	return now >= record.MaintenanceWindows[0].Start-minDrainLead-drainLeadFactor*wireTime
+	return p.isInDrainLead(now, cell, record.MaintenanceWindows[0])
+}
+
+// isInDrainLead reports whether the drain for window has begun by time, given the cell's present jobs and data.
+func (p *Planner) isInDrainLead(time int64, cell *ledger.Cell, window *ledgerpb.MaintenanceWindow) bool {
+	transferStart := window.Start - minDrainLead - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
+	if time >= transferStart || time < transferStart-maxGracePeriod {
+		return time >= transferStart
+	}
+	p.committer.AddCost(int64(cell.TaskCount() / 4))
+	for task := range cell.StartedTasks {
+		if time >= transferStart-task.Spec.StopGracePeriod && ledger.GetOccupation(task, cell.Name).End > transferStart {
+			return true
+		}
+	}
+	return false
+}
+
+// findDrainEnd returns when the cell starts jobs again if a maintenance drains it at start, and otherwise start.
+func (p *Planner) findDrainEnd(cell *ledger.Cell, start int64) int64 {
+	for _, window := range cell.Record.MaintenanceWindows {
+		if end := window.End + maintenanceInterval + 2*lifecycle.StartLead; start < end && p.isInDrainLead(start, cell, window) {
+			start = end
+		}
+	}
+	return start
+}
+
+// fitAroundDrains is budget.Fit for a profile on cell. A new instance does not start during a maintenance drain, which would revoke its window.
+func (p *Planner) fitAroundDrains(cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, buffer []timeline.Grant) ([]timeline.Grant, bool) {
+	profile, found := budget.Fit(demand, buffer)
+	for found && demand.Footprint.Slots > 0 && p.maintenance.cells.Len() > 0 {
+		delayed := *demand
+		if delayed.Start = p.findDrainEnd(cell.Cell, profile[0].Start); delayed.Start == profile[0].Start {
+			break
+		}
+		if delayed.Start > delayed.LatestStart {
+			return profile, false
+		}
+		profile, found = budget.Fit(&delayed, profile)
+	}
+	return profile, found
 }
 
 // advanceMaintenance drains the cells whose window is near, and restores those whose window has ended.

@@ -48,7 +48,7 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 
 	return lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
 }
 
-// nominateTask proposes a reservation for task, which is pending and has none, or estimates its wait.
+// nominateTask proposes a reservation for task, which is pending, or estimates its wait.
 func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) nomination {
 	cause, isBlocked := p.checkPolicy(task, owner)
 	if !isBlocked {
@@ -99,7 +99,8 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	rank := p.classifyTask(task, owner)
 	hasPrecedence := rank == classCritical || p.isBelowFairShare(owner)
-	isUrgent := now >= p.computeReservationTime(task, rank.getTier())
+	// A task that holds a window has no retry at which it would become urgent.
+	isUrgent := now >= p.computeReservationTime(task, rank.getTier()) || ledger.HasAdvanceReservation(task)
 	mayReserve := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))
 	if !mayReserve && !p.isBacklogShort() {
 		return search.nominateWait(start)
@@ -193,4 +194,14 @@ func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomin
 		decision.WindowUnlikely = true
 	}
 	return nominee.victims
+}
+
+// exchangeWindow gives task, a new record with an advance reservation, another that ends before latestEnd,
+// if there is one. It returns the next revisions of the victims, and leaves task unchanged if it returns false.
+func (p *Planner) exchangeWindow(now int64, task *ledgerpb.Task, latestEnd int64) ([]*ledgerpb.Task, bool) {
+	nominee := p.nominateTask(now, task, p.getTenant(task.Tenant))
+	if nominee.cell == nil || getEnd(nominee.profile) >= latestEnd {
+		return nil, false
+	}
+	return p.applyNomination(now, task, &nominee), true
 }

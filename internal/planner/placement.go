@@ -133,7 +133,7 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 // own reservation there. It is valid until the next call.
 func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	p.committer.AddCost(1)
-	profile, found := p.getBudget(now, task, cell).Fit(demand, p.scratch.profile)
+	profile, found := p.fitAroundDrains(cell, p.getBudget(now, task, cell), demand, p.scratch.profile)
 	p.scratch.profile = profile
 	if !found || demand.Footprint.Slots == 0 {
 		return profile, found

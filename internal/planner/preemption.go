@@ -26,7 +26,7 @@ const (
 )
 
 // findPreemptionPlan returns a plan that preempts others for the task on another cell than
-// its own, or nil. It takes the first plan that costs no task its profile, and
+// that of its instance, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
 func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) *cellPlan {
 	limiter := p.fleet.findSearchLimiter(task, rank)
@@ -44,7 +44,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 	}
 	p.fleet.sampleCells(now, task, sampleCount, false, func(cell *cellEntry) bool {
 		fall := cell.trend.predictRamp(now, rampLookahead)
-		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
+		if cell.name == task.Cell && ledger.IsStarted(task) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
 			return false
 		}
 		if isScreened && fall != (timeline.Load{}) {
@@ -94,6 +94,12 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 	fixed := &c.planner.scratch.budget
 	demand := c.planner.newCellDemand(c.now, task, c.cell)
 	demand.Start = max(demand.Start, earliestStart)
+	if demand.Footprint.Slots > 0 {
+		c.addOccupants(demand.Footprint)
+	}
+	if ledger.HasAdvanceReservation(task) && task.Cell == c.cell.name {
+		c.budget.RemoveGrant(ledger.GetOccupation(task, task.Cell))
+	}
 	c.candidates = slices.DeleteFunc(c.candidates, func(candidate preemptionCandidate) bool {
 		if candidate.task.Id == task.Id {
 			c.budget.RemoveProfile(candidate.profile)
@@ -101,9 +107,6 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		return candidate.task.Id == task.Id
 	})
 	c.rank = rank
-	if demand.Footprint.Slots > 0 {
-		c.addOccupants(demand.Footprint)
-	}
 	c.classifyCandidates(task, demand.Start, level)
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.candidates {
@@ -116,9 +119,10 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		}
 	}
 	c.reserveGracePeriods(fixed, &demand)
+	c.reserveSaveTimes(fixed, &demand)
 	for range maxPreemptionRounds {
 		var found bool
-		c.incoming, found = fixed.Fit(&demand, c.incoming)
+		c.incoming, found = c.planner.fitAroundDrains(c.cell, fixed, &demand, c.incoming)
 		if !found {
 			return false
 		}
