@@ -170,7 +170,13 @@ func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool 
 		return false
 	}
 	decision := lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
-	if power := computeRatedPower(spec, best); power < spec.MinPower {
+	// A declared heat does not fall with the power. The default equals it.
+	otherNeeds := getMinRequirement(spec)
+	otherNeeds.Power, otherNeeds.Heat = 0, spec.Heat
+	if spec.Heat == spec.Power {
+		otherNeeds.Heat = 0
+	}
+	if power := computeRatedPower(spec, best); power < spec.MinPower && otherNeeds.FitsIn(best) {
 		decision.SuggestedPower = power
 	}
 	return true
@@ -206,6 +212,25 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.findExcess(task, &tenant{})
 }
 
+// findExpiryCause returns what keeps a task that has expired from running. That of its last decision may have ended since.
+func (p *Planner) findExpiryCause(now int64, task *ledgerpb.Task, owner *tenant) lifecycle.Cause {
+	if cause, isBlocked := p.checkPolicy(task, owner); isBlocked {
+		return cause
+	}
+	switch task.Decision.Reason {
+	case umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL,
+		umbrav1.ReasonCode_REASON_CODE_TASK_UPDATED, umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED, umbrav1.ReasonCode_REASON_CODE_REBALANCED:
+	default:
+		return lifecycle.GetCause(task)
+	}
+	if ledger.IsStarted(task) {
+		return p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)
+	}
+	search := p.newSearch(now, task)
+	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool { return search.probeCell(cell) || search.firstHost != nil })
+	return search.nominateWait(0).cause
+}
+
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
 func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
 	if ledger.IsBlocked(task) {
@@ -221,6 +246,10 @@ func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
 	if p.backlog.deadlineTimers.first.getKey() < now-maxLateness {
 		return 0
 	}
+	if _, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
+		// No timeline tells when a pause ends or a quota becomes free.
+		return 0
+	}
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
 	p.fleet.sampleCells(now, task, 2, false, search.probeCell)
@@ -233,7 +262,9 @@ func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
 // planTask returns the decision that a submission would get now.
 func (p *Planner) planTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
 	task, result := p.newTask(now, command)
-	p.admitTask(now, task, p.getTenant(command.Tenant))
+	if _, refusal := p.admitWithDependencies(now, task, p.getTenant(command.Tenant)); refusal != nil {
+		return refusal
+	}
 	p.addSuggestions(now, task)
 	return result
 }
@@ -255,8 +286,11 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
 		p.liveness.ExplainUnreachableCell(now, task)
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
-		isAsRequested := isAsRequested(now, task, lifecycle.AppendGrants(nil, task.Reservation, now))
-		lifecycle.DecideTask(now, task, p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
+		cause, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant))
+		if !isBlocked {
+			cause = p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested(now, task, lifecycle.AppendGrants(nil, task.Reservation, now)))
+		}
+		lifecycle.DecideTask(now, task, cause)
 	default:
 		nominee := p.nominateTask(now, task, p.getTenant(task.Tenant))
 		if nominee.cell != nil {

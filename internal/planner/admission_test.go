@@ -60,7 +60,8 @@ func TestInfeasibleTaskIsRejectedAtOnce(t *testing.T) {
 		}
 	}
 	expectEqual(t, "suggested power", s.tasks["power"].Decision.SuggestedPower, 1800*watt)
-	expectEqual(t, "suggested power for the heat", s.tasks["heat"].Decision.SuggestedPower, 850*watt)
+	expectEqual(t, "suggested power for a declared heat", s.tasks["heat"].Decision.SuggestedPower, 0)
+	expectEqual(t, "suggested power for the default heat", s.submit("default heat", 1750, minute, hour, withHeat(1750)).Decision.SuggestedPower, 1700*watt)
 	s.submit("retry", 1, minute, s.tasks["near deadline"].Decision.SuggestedDeadline-s.now)
 	s.expectDecision("retry", accepted, "WITHIN_BUDGET")
 }

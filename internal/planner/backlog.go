@@ -37,6 +37,7 @@ type backlog struct {
 type waiter struct {
 	// The job draws between minPower and power, with heat in proportion, and must do work by end.
 	minPower, minHeat, power, heat, work, end int64
+	memoryBytes                               int64
 	// reservedCell is the cell of an advance reservation, or nil.
 	reservedCell *cellEntry
 	tier         tier
@@ -100,7 +101,7 @@ func needsWaiter(task *ledgerpb.Task) bool {
 func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	spec, minLoad := task.Spec, getMinLoad(task.Spec)
 	w := &waiter{
-		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task),
+		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
 		sizeClass: int8(getSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
 	}
@@ -268,7 +269,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.retryWaiter(now, w)
 			continue
 		default:
-			p.rejectExpired(now, task, lifecycle.GetCause(task))
+			p.rejectExpired(now, task, p.findExpiryCause(now, task, w.owner))
 		}
 		if p.committer.CommitTasks(now, task) != nil {
 			p.setDeadlineTimer(w, now+minRetryDelay)
@@ -400,6 +401,12 @@ func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
 	if old.StartedAt == 0 && isAboveRating(old.Spec, p.fleet.getBestRating(now, old.Spec)) {
 		task := lifecycle.CopyTask(old)
 		p.rejectOversized(now, task)
+		p.commitRetry(now, w, old, task)
+		return
+	}
+	if cause, isExceeded := p.checkQuotaSize(old); isExceeded && old.StartedAt == 0 {
+		task := lifecycle.CopyTask(old)
+		lifecycle.RejectTask(now, task, cause)
 		p.commitRetry(now, w, old, task)
 		return
 	}

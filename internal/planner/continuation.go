@@ -59,7 +59,8 @@ func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bo
 // the next revisions of the preempted tasks.
 func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
 	cell, owner := p.fleet.cells.Get(task.Cell), p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
+	quotaVictims, hasQuota := p.claimQuota(now, task, level)
+	if !hasQuota {
 		return nil, false
 	}
 	if ledger.IsOverrunning(task) {
@@ -80,14 +81,15 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
-	return displaced, true
+	return mergeRevisions(quotaVictims, displaced), true
 }
 
 // moveTask starts to move a started task to a cell where it can finish, preempting
 // there if necessary, in one transaction. It reports whether the move has begun.
 func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	owner := p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.migrations.GetRetryTime(task.Id) {
+	quotaVictims, hasQuota := p.claimQuota(now, task, p.choosePreemptionLevel(now, task))
+	if !hasQuota || now < p.migrations.GetRetryTime(task.Id) {
 		return false
 	}
 	transferTime, moveAt := p.planTransfer(now, task)
@@ -97,7 +99,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	var displaced []*ledgerpb.Task
-	target, found := p.FindPlacement(now, task, lifecycle.ComputeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
+	target, found := p.findFreePlacement(now, task, lifecycle.ComputeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
 	for level := preemptByDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
@@ -106,7 +108,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		}
 	}
 	return found && p.confirmMove(now, task, transferTime) &&
-		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, displaced...)
+		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, mergeRevisions(quotaVictims, displaced)...)
 }
 
 // planTransfer returns how long the state of a started task would now take to

@@ -15,6 +15,8 @@ type queueCursor struct {
 	entry     *listEntry
 	score     int64
 	missCount int
+	// skipCount counts the waiters whose memory is not vacant. The queues are by power, so those say nothing about the next.
+	skipCount int
 }
 
 // fill gives the free load of one cell to waiters.
@@ -137,6 +139,13 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 		}
 		if !f.isWithinFreeLoad(w) {
 			cursor.missCount++
+			continue
+		}
+		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetVacancy().Memory {
+			if cursor.skipCount++; cursor.skipCount%(maxBackfillCount/maxMissesPerQueue) == 0 {
+				cursor.missCount++
+				f.planner.committer.AddCost(1)
+			}
 			continue
 		}
 		cursor.score = w.rank - f.now

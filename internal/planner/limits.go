@@ -73,7 +73,11 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
 			continue
 		}
-		record.Telemetry = advanceObservation(now, withDefaultRatings(publication, record.Telemetry), publication.Forecast, record.Limits)
+		telemetry := withDefaultRatings(publication, record.Telemetry)
+		if p.committer.HasVersion3() {
+			telemetry = addExtraSafety(telemetry, record.Telemetry)
+		}
+		record.Telemetry = advanceObservation(now, telemetry, publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)

@@ -129,6 +129,13 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 // is interrupted or worth the search, and nothing else fits. One that needs most of a cell may then also relocate.
 func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
+	// The end of an overrunning job's extension looks like a window, but the job need not exit then.
+	hasLostWindow := task.Decision.GetVersion() > 1 && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY && !task.Decision.WindowReserved
+	if s.best == nil || hasLostWindow {
+		if plan := p.reclaimOverruns(s.now, task, Never); plan != nil && getEnd(plan.incoming) < s.bestCost {
+			return plan
+		}
+	}
 	if s.best != nil {
 		minGain := task.Spec.Duration / minGainDivisor
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
@@ -138,9 +145,6 @@ func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrg
 			return plan
 		}
 		return nil
-	}
-	if plan := p.reclaimOverruns(s.now, task, Never); plan != nil {
-		return plan
 	}
 	isInterrupted := task.StartedAt != 0
 	isTooSmall := getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses && !p.costRate.isIdle()

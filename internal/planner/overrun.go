@@ -43,6 +43,9 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 // extendOverrun gives task, a new record of an overrunning job, the longest of several
 // extensions that the free load of its cell allows from now on. It reports whether any fits.
 func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
+	if p.findEvictionTime(now, task) != Never {
+		return false
+	}
 	spec, cell, extraWork := task.Spec, p.fleet.cells.Get(task.Cell), task.ExtraWork
 	runTime := (ledger.ComputeTotalWork(task) - lifecycle.ComputeRemainingWork(now, task)) / spec.Power
 	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
@@ -66,10 +69,16 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 }
 
 // mustAwaitFill reports whether an overrunning job lets its reservation end, so
-// that the waiters of its cell are offered the load first. See resumeOverruns.
+// that the waiters of its cell are offered the load first, and those of its tenant the quota. See resumeOverruns.
 func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 	waiterCount := p.fleet.all.queues.count + p.fleet.cells.Get(task.Cell).platform.queues.count
-	return waiterCount > 0 && !task.Spec.ForbidSuspension
+	return (waiterCount > 0 || p.mustOfferQuota(task)) && !task.Spec.ForbidSuspension
+}
+
+// mustOfferQuota reports whether tasks wait for the quota of an overrunning job, and have not yet been offered its part.
+func (p *Planner) mustOfferQuota(task *ledgerpb.Task) bool {
+	owner := p.getTenant(task.Tenant)
+	return owner.hasQuotaWaiters() && (holdsReservation(task) || owner.isUnderShare)
 }
 
 // resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over.
@@ -82,7 +91,7 @@ func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 	}
 	for _, id := range ids {
 		old := p.state.Task(id)
-		if old.Move != nil || lifecycle.GetReservationEnd(old) > now {
+		if old.Move != nil || lifecycle.GetReservationEnd(old) > now || p.mustOfferQuota(old) {
 			continue
 		}
 		task := lifecycle.CopyTask(old)

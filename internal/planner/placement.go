@@ -150,6 +150,13 @@ func (p *Planner) FindPlacement(now int64, task *ledgerpb.Task, remainingWork, e
 	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
 		return lifecycle.Placement{}, false
 	}
+	return p.findFreePlacement(now, task, remainingWork, earliestStart, preferredCells, isExcluded)
+}
+
+// findFreePlacement is FindPlacement for a task that has its quota.
+func (p *Planner) findFreePlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64,
+	preferredCells []string, isExcluded func(*ledger.Cell) bool,
+) (lifecycle.Placement, bool) {
 	search := p.newSearch(now, task)
 	search.demand, search.isExcluded = p.newDemand(max(now, earliestStart), task, remainingWork), isExcluded
 	search.searchCells(preferredCells)

@@ -279,6 +279,20 @@ func (p *Planner) findWaiterTier(task *ledgerpb.Task, owner *tenant, w *waiter) 
 	return p.findDemotion(task, w)
 }
 
+// retryUrgentWaiters makes the waiters of tierUrgent search at once, since a fill preempts nothing for them.
+func (p *Planner) retryUrgentWaiters() {
+	var ids []uint64
+	for id, w := range p.backlog.waiters {
+		if w.tier == tierUrgent && w.reservedCell == nil {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		p.setRetry(p.backlog.waiters[id], p.state.Time())
+	}
+}
+
 // promoteWaiters raises the tiers of demoted waiters, as far as their tenant's fallen usage allows.
 func (p *Planner) promoteWaiters(now int64) {
 	for len(p.tenants.underShare) > 0 && p.committer.IsWithinCostLimit() {
@@ -297,17 +311,25 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 	// These assume that each promoted waiter gets a reservation.
 	var promotedLoad timeline.Load
 	var promotedWork int64
-	for owner.demoted != nil {
+	var backfill quotaBackfill
+	for w := backfill.getNextWaiter(owner); w != nil; w = backfill.getNextWaiter(owner) {
 		if !p.committer.IsWithinCostLimit() {
-			return false
+			return backfill.first != nil
 		}
-		w := owner.demoted.list.first.waiter
 		task, usage := p.state.Task(w.id), *owner
 		usage.reserved = usage.reserved.Plus(promotedLoad)
 		usage.reservedWork += promotedWork
 		target := p.findTier(task, &usage)
-		if target >= w.tier {
+		if target >= w.tier && w.tier != tierOverQuota {
 			break
+		}
+		if target >= w.tier || !backfill.isAllowed(now, task, owner) {
+			if _, isExceeded := p.checkQuotaSize(task); isExceeded && task.StartedAt == 0 {
+				// The quota has been lowered, and the retry rejects the task.
+				p.setRetry(w, now)
+			}
+			backfill.skipWaiter(w, task)
+			continue
 		}
 		if w.tier == tierOverQuota {
 			p.setRetry(w, now)

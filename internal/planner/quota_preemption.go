@@ -22,8 +22,8 @@ const maxQuotaVictims = ledger.MaxTasksPerCell
 type quotaHolder struct {
 	id uint64
 	// order is lower for a better victim: a lower priority, then no instance, then one that may be suspended.
-	order                  int
-	startedAt, power, work int64
+	order                       int
+	startedAt, end, power, work int64
 }
 
 // precedes orders holders from the best victim, which within one order is the one that started last.
@@ -36,7 +36,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil {
 		return
 	}
-	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, task.Spec.Power, computeQuotaWork(task)}
+	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, lifecycle.GetReservationEnd(task), task.Spec.Power, computeQuotaWork(task)}
 	if ledger.IsStarted(task) {
 		item.order++
 	}
@@ -106,6 +106,19 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 	}
 	return victims
 }
+
+// claimQuota reports whether a started task can have its quota, and returns the next revisions of the tasks that yield it.
+func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
+	owner := p.getTenant(task.Tenant)
+	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemptNone || ledger.IsOverrunning(task) {
+		return nil, !isBlocked
+	}
+	victims := p.listQuotaVictims(now, task, owner)
+	return victims, victims != nil
+}
+
+// hasQuotaWaiters reports whether any task waits for the tenant's quota.
+func (t *tenant) hasQuotaWaiters() bool { return slices.Max(t.overQuotaCounts[:]) > 0 }
 
 // releaseQuota returns the next revision of old without its reservation. blockingCause is that of the task that takes its quota.
 func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause lifecycle.Cause) *ledgerpb.Task {

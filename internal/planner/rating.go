@@ -128,7 +128,8 @@ func computeRating(cell *ledgerpb.Cell) timeline.Load {
 	telemetry := cell.Telemetry
 	highest := findHighestLimit(cell.Limits).Max(timeline.Load{Power: telemetry.GetRatedPower(), Heat: telemetry.GetRatedHeat()})
 	if highest.Power > 0 && highest.Heat > 0 {
-		rating.Power, rating.Heat = max(0, highest.Power-telemetry.GetSafetyPower()), max(0, highest.Heat-telemetry.GetSafetyHeat())
+		safety := getLowestSafety(telemetry)
+		rating.Power, rating.Heat = max(0, highest.Power-safety.Power), max(0, highest.Heat-safety.Heat)
 	}
 	return rating
 }
@@ -151,5 +152,22 @@ func withDefaultRatings(publication *ledgerpb.Publication, previous *ledgerpb.Te
 	telemetry = proto.CloneOf(telemetry)
 	telemetry.RatedPower = cmp.Or(telemetry.RatedPower, max(previous.GetRatedPower(), telemetry.PowerLimit, highest.Power))
 	telemetry.RatedHeat = cmp.Or(telemetry.RatedHeat, max(previous.GetRatedHeat(), telemetry.HeatLimit, highest.Heat))
+	return telemetry
+}
+
+// getLowestSafety returns the lowest safety share that the cell has published with its present ratings. telemetry may be nil.
+func getLowestSafety(telemetry *ledgerpb.Telemetry) timeline.Load {
+	return timeline.Load{Power: telemetry.GetSafetyPower() - telemetry.GetExtraSafetyPower(), Heat: telemetry.GetSafetyHeat() - telemetry.GetExtraSafetyHeat()}
+}
+
+// addExtraSafety returns telemetry with the part of its safety share that may fall again. previous may be nil.
+func addExtraSafety(telemetry, previous *ledgerpb.Telemetry) *ledgerpb.Telemetry {
+	lowest := getLowestSafety(previous)
+	hasSameRatings := previous != nil && telemetry.RatedPower == previous.RatedPower && telemetry.RatedHeat == previous.RatedHeat
+	if !hasSameRatings || getLowestSafety(telemetry).FitsIn(lowest) {
+		return telemetry
+	}
+	telemetry = proto.CloneOf(telemetry)
+	telemetry.ExtraSafetyPower, telemetry.ExtraSafetyHeat = max(0, telemetry.SafetyPower-lowest.Power), max(0, telemetry.SafetyHeat-lowest.Heat)
 	return telemetry
 }

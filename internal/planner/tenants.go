@@ -171,7 +171,9 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 	}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		owner.critical = owner.critical.Plus(usage)
-		t.critical = t.critical.Plus(usage)
+		if !isFutureBooking(task) {
+			t.critical = t.critical.Plus(usage)
+		}
 	}
 	if holdsReservation(task) {
 		owner.reservedWork += sign * computeQuotaWork(task)
@@ -181,6 +183,12 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		watts := sign * toWatts(task.Spec.Power)
 		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * lifecycle.GetReservationEnd(task)})
 	}
+}
+
+// isFutureBooking reports whether the task has reserved a window ahead of its earliest start.
+// It counts against the fleet's critical share only once it starts, because the windows of such tasks need not overlap.
+func isFutureBooking(task *ledgerpb.Task) bool {
+	return ledger.HasAdvanceReservation(task) && task.Spec.EarliestStart > task.Decision.DecidedAt
 }
 
 // getShareLoad returns what a job with a reservation counts against its tenant's share.
@@ -235,6 +243,9 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 		for _, cell := range p.fleet.all.members {
 			p.fleet.markChanged(cell)
 		}
+		if old.AdmissionPaused && !policy.AdmissionPaused {
+			p.retryUrgentWaiters()
+		}
 	}
 	isIndexIncomplete := false
 	for _, name := range names {
@@ -284,9 +295,13 @@ func (p *Planner) isBelowFairShare(owner *tenant) bool {
 	return false
 }
 
-// isWithinCriticalShare reports whether the critical tasks of owner and of all tenants, apart from ownUsage, are within their caps.
-func (p *Planner) isWithinCriticalShare(owner, preemptor *tenant, ownUsage timeline.Load) bool {
-	if p.fleet.reachesShare(p.tenants.critical.Minus(ownUsage), p.fleet.capacity.Power/100*maxCriticalPercent) {
+// isWithinCriticalShare reports whether the critical tasks of owner and of all tenants, apart from task, are within their caps.
+func (p *Planner) isWithinCriticalShare(task *ledgerpb.Task, owner, preemptor *tenant) bool {
+	ownUsage, fleetUsage := getUsage(task), p.tenants.critical
+	if !isFutureBooking(task) {
+		fleetUsage = fleetUsage.Minus(ownUsage)
+	}
+	if p.fleet.reachesShare(fleetUsage, p.fleet.capacity.Power/100*maxCriticalPercent) {
 		return false
 	}
 	others := owner.critical.Minus(ownUsage)
@@ -308,7 +323,7 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 		return classOverrun
 	}
 	priority, ownUsage := task.Spec.Priority, getUsage(task)
-	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(owner, preemptor, ownUsage) {
+	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(task, owner, preemptor) {
 		return classCritical
 	}
 	usage := owner.started

@@ -3480,8 +3480,11 @@ type Telemetry struct {
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
 	// The publisher from which the cell was first taken over, and which may take it back at any time.
 	DisplacedPublisher string `protobuf:"bytes,52,opt,name=displaced_publisher,json=displacedPublisher,proto3" json:"displaced_publisher,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By how much safety_power and safety_heat exceed their lowest values under the present ratings.
+	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
+	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -3638,6 +3641,20 @@ func (x *Telemetry) GetDisplacedPublisher() string {
 		return x.DisplacedPublisher
 	}
 	return ""
+}
+
+func (x *Telemetry) GetExtraSafetyPower() int64 {
+	if x != nil {
+		return x.ExtraSafetyPower
+	}
+	return 0
+}
+
+func (x *Telemetry) GetExtraSafetyHeat() int64 {
+	if x != nil {
+		return x.ExtraSafetyHeat
+	}
+	return 0
 }
 
 // LimitStep holds from start until the next step.
@@ -4500,7 +4517,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\x9c\x05\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xf6\x05\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4527,7 +4544,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
 	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
 	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x12/\n" +
-	"\x13displaced_publisher\x184 \x01(\tR\x12displacedPublisher\"K\n" +
+	"\x13displaced_publisher\x184 \x01(\tR\x12displacedPublisher\x12,\n" +
+	"\x12extra_safety_power\x18< \x01(\x03R\x10extraSafetyPower\x12*\n" +
+	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +

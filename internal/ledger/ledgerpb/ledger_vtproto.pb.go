@@ -2977,6 +2977,20 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtraSafetyHeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraSafetyHeat))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ExtraSafetyPower != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraSafetyPower))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.DisplacedPublisher) > 0 {
 		i -= len(m.DisplacedPublisher)
 		copy(dAtA[i:], m.DisplacedPublisher)
@@ -4711,6 +4725,12 @@ func (m *Telemetry) SizeVT() (n int) {
 	l = len(m.DisplacedPublisher)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExtraSafetyPower != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraSafetyPower))
+	}
+	if m.ExtraSafetyHeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraSafetyHeat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13028,6 +13048,44 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DisplacedPublisher = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraSafetyPower", wireType)
+			}
+			m.ExtraSafetyPower = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraSafetyPower |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraSafetyHeat", wireType)
+			}
+			m.ExtraSafetyHeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraSafetyHeat |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -951,6 +951,18 @@ func (m *ExitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.WasSignalled {
+		i--
+		if m.WasSignalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.EngineFault != nil {
 		size, err := m.EngineFault.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1868,6 +1880,9 @@ func (m *ExitReport) SizeVT() (n int) {
 	if m.EngineFault != nil {
 		l = m.EngineFault.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WasSignalled {
+		n += 3
 	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
@@ -4126,6 +4141,26 @@ func (m *ExitReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasSignalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasSignalled = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)

@@ -54,14 +54,15 @@ func countMissingSpares(object *ledgerpb.Object, task *ledgerpb.Task, point *led
 }
 
 // isPointNeeded reports whether the replica must stay for the point that it holds.
-// A cell that is lost and drained never returns, unless a maintenance window has drained it.
+// A cell that is lost and drained is released, unless the task waits to resume from its point: it may only have reset.
 func (m *Manager) isPointNeeded(object *ledgerpb.Object, task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
 	if ledger.FindPoint(task, replica.Point) == nil || !m.state.IsCurrent(replica) {
 		return false
 	}
 	cell := m.state.Cell(replica.Cell).Record
 	isGone := ledger.IsLeavingService(cell) && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
-	return !isGone && countMissingSpares(object, task, replica.Point, replica) > 0
+	isAwaited := !ledger.HasSavedInstance(task) && ledger.CompareVersions(replica.Point, ledger.GetResumePoint(task).GetContent()) == 0
+	return (!isGone || isAwaited) && countMissingSpares(object, task, replica.Point, replica) > 0
 }
 
 // choosePartner marks the partner among the replicas of object, a mutable record. It

@@ -26,9 +26,9 @@ func AddAmounts(total, part *ledgerpb.Quota) {
 }
 
 // divideAmount splits total among shards. Each keeps what it holds; waiting
-// amounts are then granted whole, smallest first, so that a quota too small for
+// amounts are then granted whole, in ascending order of sizes, so that a quota too small for
 // everything still runs something; and the rest is spread evenly.
-func divideAmount(total int64, held, waiting []int64) []int64 {
+func divideAmount(total int64, held, waiting, sizes []int64) []int64 {
 	shares, spare := make([]int64, len(held)), total
 	order := make([]int, len(held))
 	for shard := range held {
@@ -36,7 +36,7 @@ func divideAmount(total int64, held, waiting []int64) []int64 {
 		spare -= shares[shard]
 		order[shard] = shard
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(waiting[a], waiting[b]) })
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(sizes[a], sizes[b]) })
 	for _, shard := range order {
 		granted := min(waiting[shard], spare)
 		shares[shard], spare = shares[shard]+granted, spare-granted
@@ -60,16 +60,21 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		if *limit == 0 {
 			continue
 		}
-		var present, held, waiting []int64
+		var present, held, waiting, sizes []int64
 		for _, account := range accounts {
 			present, held = append(present, *listDimensions(account.Share)[index]), append(held, *listDimensions(account.Held)[index])
 			waiting = append(waiting, *listDimensions(account.waiting)[index])
+			// A task needs power and energy at once, so both go to the shards in one order.
+			sizes = append(sizes, account.waiting.RunningPower)
+		}
+		if limit != &total.ReservedWork {
+			sizes = waiting
 		}
 		unclaimed := *limit
 		for shard := range accounts {
 			unclaimed = max(0, unclaimed-max(present[shard], held[shard]))
 		}
-		for shard, target := range divideAmount(*limit, held, waiting) {
+		for shard, target := range divideAmount(*limit, held, waiting, sizes) {
 			share := min(target, cmp.Or(present[shard], target))
 			if isRaising {
 				claimed := max(present[shard], held[shard])

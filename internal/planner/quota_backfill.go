@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// maxBackfillCount bounds the waiters that one pass over a queue skips, and the holders of a quota that it sorts.
+const maxBackfillCount = 256
+
+// quotaBackfill is one pass over a tenant's demoted waiters. Behind the first that exceeds
+// the free quota, it admits smaller ones that end before that one could start.
+type quotaBackfill struct {
+	// first is the first task that was skipped.
+	first *ledgerpb.Task
+	// firstStart is when first can have its quota, or 0 if that is not computed yet.
+	firstStart int64
+	// lastMiss is the argument of the last skipWaiter. position is that waiter, or a later one that is no smaller.
+	lastMiss, position *waiter
+	skipCount          int
+}
+
+// getNextWaiter returns the next waiter of owner that may fit, or nil.
+func (b *quotaBackfill) getNextWaiter(owner *tenant) *waiter {
+	switch {
+	case owner.demoted == nil:
+		return nil
+	case b.first == nil:
+		return owner.demoted.list.first.waiter
+	}
+	for entry := b.position.tenantEntry.next; entry != nil && b.skipCount < maxBackfillCount; entry = entry.next {
+		if w := entry.waiter; w.power < b.lastMiss.power || w.work < b.lastMiss.work {
+			return w
+		}
+		b.position = entry.waiter
+		b.skipCount++
+	}
+	return nil
+}
+
+// skipWaiter leaves w, the waiter of task, in its tier.
+func (b *quotaBackfill) skipWaiter(w *waiter, task *ledgerpb.Task) {
+	b.first = cmp.Or(b.first, task)
+	b.lastMiss, b.position = w, w
+	b.skipCount += maxBackfillCount / maxMissesPerQueue
+}
+
+// isAllowed reports whether the task, if it starts now, does not delay b.first.
+func (b *quotaBackfill) isAllowed(now int64, task *ledgerpb.Task, owner *tenant) bool {
+	if b.first == nil {
+		return true
+	}
+	if b.firstStart == 0 {
+		b.firstStart = b.estimateFirstStart(now, owner)
+	}
+	return now+task.Spec.Duration <= b.firstStart
+}
+
+// estimateFirstStart returns a time before which b.first cannot have its quota. It assumes that the tasks outside owner.quotaHolders end now.
+func (b *quotaBackfill) estimateFirstStart(now int64, owner *tenant) int64 {
+	if owner.quotaHolders == nil || owner.quotaHolders.Len() > maxBackfillCount {
+		return now
+	}
+	holders := owner.quotaHolders.Items()
+	slices.SortStableFunc(holders, func(a, b quotaHolder) int { return cmp.Compare(b.end, a.end) })
+	var usage tenant
+	for _, holder := range holders {
+		usage.reserved.Power += holder.power
+		usage.reservedWork += holder.work
+		if _, isExceeded := owner.limits.findExcess(b.first, &usage); isExceeded {
+			return holder.end
+		}
+	}
+	return now
+}
