@@ -126,3 +126,135 @@ These describe the commits that they name.
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+| Bug | Entry |
+| --- | --- |
+| Acknowledged checkpoints were abandoned on a guess | [bug-abandoned-checkpoints](bug-abandoned-checkpoints.md) |
+| Agents of a recreated cluster looked ready and ran nothing | [bug-agent-of-earlier-cluster](bug-agent-of-earlier-cluster.md) |
+| A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
+| A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |
+| One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
+| A late deletion removed a newer artifact | [bug-call-records-are-displaced](bug-call-records-are-displaced.md) |
+| An enforced cancellation wrote large specs again | [bug-cancellation-copies-large-spec](bug-cancellation-copies-large-spec.md) |
+| A cell that restarted without its sandbox or engine | [bug-cell-restarts-without-sandbox](bug-cell-restarts-without-sandbox.md) |
+| A cell that restarted without its sensor sent no data | [bug-cell-without-reading-sends-nothing](bug-cell-without-reading-sends-nothing.md) |
+| Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
+| An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
+| Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
+| One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
+| A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
+| A damaged MANIFEST revived a cancelled task | [bug-damaged-manifest-revives-task](bug-damaged-manifest-revives-task.md) |
+| Damage in a workspace replaced intact copies | [bug-damaged-working-copy](bug-damaged-working-copy.md) |
+| The dashboard showed what was not so | [bug-dashboard-statements](bug-dashboard-statements.md) |
+| A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
+| A job that lost its quota stayed deferred past its deadline | [bug-deferral-without-timer](bug-deferral-without-timer.md) |
+| A delayed call hit a later task after the shards had changed | [bug-delayed-call-after-resharding](bug-delayed-call-after-resharding.md) |
+| A delayed cancellation or denial undid a requeue | [bug-delayed-call-undoes-requeue](bug-delayed-call-undoes-requeue.md) |
+| Reading finished dependencies stopped a shard | [bug-dependency-lookup-stalls-shard](bug-dependency-lookup-stalls-shard.md) |
+| /dev/shm was /tmp | [bug-dev-shm-is-tmp](bug-dev-shm-is-tmp.md) |
+| Another publisher locked a cell's hardware out | [bug-displaced-publisher](bug-displaced-publisher.md) |
+| Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
+| A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
+| Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
+| An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
+| The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
+| A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
+| A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
+| A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
+| Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
+| A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
+| A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
+| A revoked token completed a call that it had opened earlier | [bug-held-call](bug-held-call.md) |
+| The history limit outlasted the retention on an idle shard | [bug-history-limit-on-idle-shard](bug-history-limit-on-idle-shard.md) |
+| Holders of 0.1.0 stalled the jobs of upgraded cells | [bug-holders-of-earlier-release](bug-holders-of-earlier-release.md) |
+| An instance could start in its predecessor's directory | [bug-inherited-job-directory](bug-inherited-job-directory.md) |
+| An interrupted cancellation skipped a shard | [bug-interrupted-cancellation](bug-interrupted-cancellation.md) |
+| A server led after an interrupted recovery | [bug-interrupted-recovery](bug-interrupted-recovery.md) |
+| One bad sensor value hid the cuts of all cells | [bug-invalid-telemetry-value](bug-invalid-telemetry-value.md) |
+| A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
+| A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
+| A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
+| Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
+| The loss of every copy failed a job that was still running | [bug-lost-copies-fail-running-job](bug-lost-copies-fail-running-job.md) |
+| Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
+| Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
+| No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
+| A move kept a target that corrupted what it forwarded | [bug-move-keeps-faulty-target](bug-move-keeps-faulty-target.md) |
+| A move fenced the only instance that could run | [bug-move-without-usable-image](bug-move-without-usable-image.md) |
+| A new shard refused tenants below their quotas | [bug-new-shard-without-quota](bug-new-shard-without-quota.md) |
+| A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
+| A resumed watch showed old revisions with a later spec | [bug-old-revision-with-later-spec](bug-old-revision-with-later-spec.md) |
+| A version held outputs that its state did not cover | [bug-outputs-ahead-of-state](bug-outputs-ahead-of-state.md) |
+| The planner extended an overrunning job without end | [bug-overrun-extension-loop](bug-overrun-extension-loop.md) |
+| A drain dropped the only partner point of a job that overran | [bug-partner-point-of-overrunning-job](bug-partner-point-of-overrunning-job.md) |
+| A pause ended a blocked write with a short count | [bug-pause-shortens-calls](bug-pause-shortens-calls.md) |
+| A shard whose clock was ahead deleted a pinned input | [bug-pin-and-shard-clock](bug-pin-and-shard-clock.md) |
+| A pointer expired before its task | [bug-pointer-expires-before-task](bug-pointer-expires-before-task.md) |
+| ps showed the secrets of a job in process mode | [bug-process-list-shows-secrets](bug-process-list-shows-secrets.md) |
+| A publication to several shards gave a wrong answer | [bug-publication-across-shards](bug-publication-across-shards.md) |
+| A forked Python client returned another process's task | [bug-python-fork](bug-python-fork.md) |
+| A Python spec did not keep its arguments | [bug-python-spec-arguments](bug-python-spec-arguments.md) |
+| A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
+| A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
+| A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
+| Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
+| A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
+| A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
+| A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
+| A requeued task continued on another input | [bug-requeue-with-replaced-input](bug-requeue-with-replaced-input.md) |
+| A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
+| A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
+| A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
+| A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
+| A restore exhausted the history limit | [bug-restore-history-limit](bug-restore-history-limit.md) |
+| A restore dropped log lines | [bug-restore-log-lines](bug-restore-log-lines.md) |
+| A restore lost the data of a requeued task | [bug-restore-lost-requeue](bug-restore-lost-requeue.md) |
+| A restore that never ended held its task | [bug-restore-never-ends](bug-restore-never-ends.md) |
+| A restore revived an old limit | [bug-restore-old-limit](bug-restore-old-limit.md) |
+| A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
+| A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
+| A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
+| Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
+| Exit code 6 invited a duplicate | [bug-retry-with-generated-id](bug-retry-with-generated-id.md) |
+| An identical retry got already_exists | [bug-retry-with-other-encoding](bug-retry-with-other-encoding.md) |
+| A replaced disk's intact copies were deleted when it returned | [bug-returning-disk](bug-returning-disk.md) |
+| An agent that restarted twice a day never scrubbed | [bug-scrub-after-restart](bug-scrub-after-restart.md) |
+| A second restore took versions back | [bug-second-restore](bug-second-restore.md) |
+| A second rotation kept the exposed key | [bug-second-rotation](bug-second-rotation.md) |
+| Secrets were in plaintext on the holders of an image | [bug-secrets-in-images](bug-secrets-in-images.md) |
+| A server exited on a full disk | [bug-server-exits-on-full-disk](bug-server-exits-on-full-disk.md) |
+| A shard whose clock was ahead refused every task with an input | [bug-shard-clock-offset-refuses-inputs](bug-shard-clock-offset-refuses-inputs.md) |
+| Jobs saw each other through the files that they share | [bug-shared-inodes](bug-shared-inodes.md) |
+| A clean restart of the agent deleted logs | [bug-shutdown-deletes-logs](bug-shutdown-deletes-logs.md) |
+| A slow move was aborted again and again | [bug-slow-move-aborted](bug-slow-move-aborted.md) |
+| Transfers failed on a slow link, or took quadratic time | [bug-slow-transfers](bug-slow-transfers.md) |
+| Two instances had the same UMBRA_EPOCH | [bug-stale-epoch-variable](bug-stale-epoch-variable.md) |
+| A stale server omitted a new shard | [bug-stale-server-omits-shard](bug-stale-server-omits-shard.md) |
+| A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
+| An instance that had not started never left a cell without a sensor | [bug-starting-instance-cannot-move](bug-starting-instance-cannot-move.md) |
+| A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
+| A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
+| A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
+| The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
+| Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
+| A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
+| A task read an input that was damaged in transit | [bug-unchecked-reads](bug-unchecked-reads.md) |
+| A failing or quarantined cell counted as one of three healthy copies | [bug-unhealthy-holder](bug-unhealthy-holder.md) |
+| CPU time that no limit held | [bug-unmetered-cpu-time](bug-unmetered-cpu-time.md) |
+| A large checkpoint was acknowledged on chunks that nobody had read | [bug-unread-shared-chunks](bug-unread-shared-chunks.md) |
+| Damage that a download met was never repaired | [bug-unreported-damage](bug-unreported-damage.md) |
+| A restart revived a token that was revoked on a full disk | [bug-unsaved-revocation](bug-unsaved-revocation.md) |
+| A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
+| An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
+| An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
+| An upload stored nothing | [bug-upload-without-copies](bug-upload-without-copies.md) |
+| A wait returned an obsolete state, or another tenant's task | [bug-wait-returns-wrong-state](bug-wait-returns-wrong-state.md) |
+| Watches repeated changes, or could not resume | [bug-watch-cursors](bug-watch-cursors.md) |
+| A watch stalled on a follower with a failed disk | [bug-watch-stalls-on-failed-disk](bug-watch-stalls-on-failed-disk.md) |
+| Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |

@@ -149,8 +149,6 @@ func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
 	record.Deleted = true
 	transaction := m.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
-	if now < record.Telemetry.GetValidUntil() {
-		transaction.Settings = []*ledgerpb.Setting{{Key: ledger.GetRetiredCellKey(name), Value: []byte{1}, Revision: transaction.Sequence}}
-	}
+	transaction.Settings = []*ledgerpb.Setting{{Key: ledger.GetRetiredCellKey(name), Value: []byte{1}, Revision: transaction.Sequence}}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }

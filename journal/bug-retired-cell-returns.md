@@ -1,0 +1,9 @@
+# Telemetry brought back a retired cell
+
+**Found by** independent tests of checkpoints, of the planner and of the operator's tools. A cell was retired while its publisher was down, and the next publication created it again.
+
+**Cause.** `RetireCell` wrote its marker only while the cell's telemetry was valid.
+
+**Fix.** It always writes the marker, which costs one setting for each retired cell. A cell whose agent returns has no limits until its next publication, like a new one.
+
+**Test.** `TestCellThatWasRetiredWithExpiredTelemetryStaysRetired` in `planner`.
