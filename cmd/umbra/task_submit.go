@@ -62,6 +62,20 @@ func markUnsafeRetry(requests []*taskfile.Task, err error) error {
 	return exitError{fmt.Errorf(format, err, requests[index].RequestID), exitFailure}
 }
 
+// removeMutualDependencies removes the dependencies of requests on each other, since a plan submits none of them.
+func removeMutualDependencies(requests []*taskfile.Task) {
+	isPlanned := map[string]bool{}
+	for _, request := range requests {
+		isPlanned[request.RequestID] = true
+	}
+	for _, request := range requests {
+		spec := proto.CloneOf(request.Spec)
+		spec.DependsOn = slices.DeleteFunc(spec.DependsOn, func(requestID string) bool { return isPlanned[requestID] })
+		spec.Inputs = slices.DeleteFunc(spec.Inputs, func(input *umbrav1.Input) bool { return input.Task != "" && isPlanned[input.Task] })
+		request.Spec = spec
+	}
+}
+
 func newTaskPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "plan [FILE...] [flags] [-- COMMAND...]",
@@ -75,6 +89,7 @@ func newTaskPlanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		removeMutualDependencies(requests)
 		responses, err := callConcurrently(len(requests), func(index int) (*umbrav1.PlanTaskResponse, error) {
 			response, err := cluster.Tasks.PlanTask(command.Context(), &umbrav1.PlanTaskRequest{Tenant: cluster.tenant, Spec: requests[index].Spec})
 			if err != nil {

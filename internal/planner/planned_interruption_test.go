@@ -105,3 +105,19 @@ func TestMaintenanceDrainLeavesTheGracePeriod(t *testing.T) {
 	s.advance(19 * second)
 	expectEqual(t, "is moving 26 s before the window", s.tasks["job"].Move != nil, true)
 }
+
+func TestExitAfterAStopSignalBlamesNeitherTaskNorCell(t *testing.T) {
+	s := newTestShard(t, 3, 2)
+	s.drain("p0-c1")
+	requestIDs := []string{"a/job", "b/job", "c/job"}
+	for _, requestID := range requestIDs {
+		s.submit(requestID, 100, minute, hour, asProgram, withGracePeriod(second), onPlatform("p0"))
+	}
+	for range 2 * maxInterruptedRestarts {
+		for _, requestID := range requestIDs {
+			s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{Interrupted: true, WasSignalled: true}))
+			s.expectStatus(requestID, pb.Status_STATUS_STARTED)
+		}
+	}
+	expectEqual(t, "quarantine", s.state.Cell("p0-c0").Record.Quarantine, nil)
+}

@@ -26,7 +26,7 @@ const (
 )
 
 // planRestart sets the next restart of task, a new record whose instance has sent report.
-// It reports whether the exit is the cell's fault, and the task has such a restart left.
+// It reports whether the exit is no fault of the job, and the task has such a restart left.
 func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
 	count, slack := task.Restart.GetCount(), computeRestartSlack(now, task)
 	switch {
@@ -35,6 +35,8 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 		if report.SuspectedCellFault == "" || count >= maxSuspectedRestarts || slack <= 0 {
 			return false
 		}
+	case report.WasSignalled:
+		return true
 	case now-task.Restart.GetNotBefore() >= restartResetDelay:
 		count = 0
 	case count >= maxInterruptedRestarts:

@@ -29,7 +29,7 @@ type taskService struct {
 	router         *router.Router
 }
 
-// PlanTask asks an eligible shard with a low deferral rate, since a plan has no request ID and so no home.
+// PlanTask asks the shard of the task's group, or else an eligible shard with a low deferral rate, since a plan has no request ID and so no home.
 func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskRequest) (*umbrav1.PlanTaskResponse, error) {
 	tenant, err := getCaller(ctx).resolveTenant(request.Tenant)
 	if err != nil {
@@ -45,6 +45,11 @@ func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskReq
 	var shard uint32
 	if eligible := submission.ListEligibleShards(s.loadView(), spec); len(eligible) > 0 {
 		shard, _ = s.submissions.SelectShard(eligible, spec.MinPower)
+	}
+	if group := spec.Pipeline.GetGroup(); group != "" {
+		if shard, err = s.submissions.FindGroupShard(ctx, tenant, group, shard); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
 	if err != nil {

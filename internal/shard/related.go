@@ -21,9 +21,9 @@ func getAmendment(command *ledgerpb.Command) *ledgerpb.AmendCommand {
 // maxUnreadDependencies is how many dependencies of one command Step may read from the store.
 const maxUnreadDependencies = 16
 
-// getDependentSubmission returns the submission in command if the planner resolves its dependencies, or nil.
+// getDependentSubmission returns the submission or the plan in command if the planner resolves its dependencies, or nil.
 func getDependentSubmission(command *ledgerpb.Command) *ledgerpb.SubmitCommand {
-	if submit := command.GetSubmit(); submit.GetSpec().GetPipeline() != nil && submit.ForwardTo == nil {
+	if submit := cmp.Or(command.GetSubmit(), command.GetPlan()); submit.GetSpec().GetPipeline() != nil && submit.ForwardTo == nil {
 		return submit
 	}
 	return nil

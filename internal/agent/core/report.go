@@ -80,7 +80,7 @@ func (c *Cell) reportCommit(j *job) {
 		report.Kind = &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
 			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
 			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: pending.receipts,
-			SuspectedCellFault: exit.SuspectedCellFault, EngineFault: exit.EngineFault, Usage: exit.Usage,
+			SuspectedCellFault: exit.SuspectedCellFault, EngineFault: exit.EngineFault, Usage: exit.Usage, WasSignalled: exit.WasSignalled,
 		}}
 	} else {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}

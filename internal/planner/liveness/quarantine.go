@@ -156,6 +156,9 @@ func (m *Monitor) RecordJobOutcome(now int64, task *ledgerpb.Task, exit *ledgerp
 	if exit.EngineFault != nil { // The job or its image is the more likely cause.
 		return
 	}
+	if exit.WasSignalled {
+		return
+	}
 	if exit.Interrupted {
 		m.recordFailure(now, task.Cell, activityJob, task.Tenant)
 	} else if len(m.health.series) > 0 && ledger.NeedsObject(task.Spec) {
