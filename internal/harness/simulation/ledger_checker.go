@@ -261,6 +261,7 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 			c.Failf("P3: task %d acknowledged %s, but its last committed output is %q", task.Id, tree, l.lastDigests[task.Id])
 		}
 		l.checkCopies(task.Id, content)
+		l.checkHolderHealth(old, task)
 	}
 }
 
