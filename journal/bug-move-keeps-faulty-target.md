@@ -8,4 +8,6 @@
 
 **Fix.** The members before it are penalized too, since the source cannot tell which side of a hop is at fault. A healthy target is then the last choice for 30 s.
 
-**Tests.** `planner.TestMoveAvoidsTargetWhoseForwardHasFailed`.
+That alone left 2 of 5 runs failing. The target also corrupted its requests, and the source took the unknown digest for damage of its own copy, which penalized nobody. It now blames the receiver for a chunk that is not in the version.
+
+**Tests.** `planner.TestMoveAvoidsTargetWhoseForwardHasFailed` and `checkpoint.TestCorruptRequestIsFailureOfItsReceiver`.

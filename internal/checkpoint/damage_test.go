@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -99,4 +100,26 @@ func TestSalvageCombinesCopiesThatEachLackSeveralChunks(t *testing.T) {
 	require.NoError(t, err)
 
 	requireRestores(t, NewStore(cells[0].store.directory), version, source)
+}
+
+// requestCorruptingConn changes a digest in every request that it sends.
+type requestCorruptingConn struct{ net.Conn }
+
+func (c requestCorruptingConn) Write(frame []byte) (int, error) {
+	if frameType(frame[0]) == frameRequest {
+		frame = bytes.Clone(frame)
+		frame[frameHeaderSize]++
+	}
+	return c.Conn.Write(frame)
+}
+
+func TestCorruptRequestIsFailureOfItsReceiver(t *testing.T) {
+	origin, faulty := startCell(t, "origin", nil), startCell(t, "faulty", func(conn net.Conn) net.Conn { return requestCorruptingConn{conn} })
+	version := captureState(t, origin.store, createSource(t, 100_000), 1).Version
+
+	receipts := replicate(t, origin, version, faulty, startCell(t, "healthy", nil))
+
+	if receipts[0].Err == nil || receipts[1].Err != nil {
+		t.Errorf("receipts = %+v, expected only the first to fail", receipts)
+	}
 }

@@ -22,10 +22,14 @@ const (
 	maxInlineBytes = 4 << 10
 )
 
+// errUnknownChunk is a fault of the receiver or its link, and says nothing about the local copy.
+var errUnknownChunk = errors.New("a request names a chunk that is not in the version")
+
 // sender answers a receiver's requests for one version.
 type sender struct {
 	transfer
 	object *object
+	record *record
 	offer  *pb.Offer
 	pieces map[Digest][]byte
 	// A hop that forwards while it receives reads awaitedChunks from writer.
@@ -36,7 +40,7 @@ type sender struct {
 }
 
 func (t transfer) newSender(o *object, r *record) *sender {
-	s := &sender{transfer: t, object: o, pieces: map[Digest][]byte{}, offer: &pb.Offer{RecordSize: int64(len(r.encoded))}}
+	s := &sender{transfer: t, object: o, record: r, pieces: map[Digest][]byte{}, offer: &pb.Offer{RecordSize: int64(len(r.encoded))}}
 	for piece := range slices.Chunk(r.encoded, recordPieceSize) {
 		digest := computeDigest(piece)
 		s.pieces[digest] = piece
@@ -157,7 +161,9 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 	var answering sync.WaitGroup
 	answering.Go(func() {
 		if err := s.answerRequests(ctx, c, requests); err != nil && ctx.Err() == nil {
-			s.readErr.Store(&err)
+			if !errors.Is(err, errUnknownChunk) {
+				s.readErr.Store(&err)
+			}
 			// If this write fails, so does the pending read.
 			_ = c.writeMessage(frameOutcome, &pb.Outcome{Failure: encodeFailure(err)})
 		}
@@ -235,7 +241,11 @@ func (s *sender) appendChunk(ctx context.Context, destination []byte, digest Dig
 		return append(destination, piece...), nil
 	}
 	if !s.awaitedChunks[digest] {
-		return s.object.appendChunk(destination, digest)
+		data, err := s.object.appendChunk(destination, digest)
+		if err != nil && !slices.ContainsFunc(listChunks(s.record), func(c chunk) bool { return c.digest == digest }) {
+			return nil, errUnknownChunk
+		}
+		return data, err
 	}
 	stored, err := s.writer.waitForChunk(ctx, digest)
 	if err != nil {
