@@ -126,17 +126,24 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 }
 
 // capContradictedSteps returns the steps after forecast[0], which has begun. A resource whose present limit is
-// below that step stays at most at that limit, until the forecast rises at least limitPromiseTime from now.
+// below that step stays at most at that limit until the forecast rises, and for at least limitPromiseTime.
 func capContradictedSteps(present *ledgerpb.LimitStep, forecast []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
-	steps := slices.Clone(forecast[1:])
 	isPowerCut, isHeatCut := present.Power < forecast[0].Power, present.Heat < forecast[0].Heat
+	promiseEnd := present.Start + limitPromiseTime
+	if index := findLimitIndex(forecast, promiseEnd); (isPowerCut || isHeatCut) && index > 0 && forecast[index].Start < promiseEnd {
+		// An earlier rise takes effect with this step.
+		forecast = slices.Insert(slices.Clone(forecast), index+1, &ledgerpb.LimitStep{Start: promiseEnd, Power: forecast[index].Power, Heat: forecast[index].Heat})
+	}
+	steps := slices.Clone(forecast[1:])
+	var hasPowerRisen, hasHeatRisen bool
 	for index := 0; index < len(steps) && (isPowerCut || isHeatCut); index++ {
 		previous, step := forecast[index], proto.CloneOf(steps[index])
-		isImminent := step.Start < present.Start+limitPromiseTime
-		if isPowerCut = isPowerCut && (isImminent || step.Power <= previous.Power); isPowerCut {
+		isImminent := step.Start < promiseEnd
+		hasPowerRisen, hasHeatRisen = hasPowerRisen || step.Power > previous.Power, hasHeatRisen || step.Heat > previous.Heat
+		if isPowerCut = isPowerCut && (isImminent || !hasPowerRisen); isPowerCut {
 			step.Power = min(step.Power, present.Power)
 		}
-		if isHeatCut = isHeatCut && (isImminent || step.Heat <= previous.Heat); isHeatCut {
+		if isHeatCut = isHeatCut && (isImminent || !hasHeatRisen); isHeatCut {
 			step.Heat = min(step.Heat, present.Heat)
 		}
 		steps[index] = step

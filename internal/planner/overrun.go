@@ -40,6 +40,21 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
+// limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota, or to MinOverrunStep if that is more.
+func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) {
+	owner, spec := p.getTenant(task.Tenant), task.Spec
+	if owner.limits.reservedWork == 0 {
+		return
+	}
+	freeWork := owner.limits.reservedWork/1000 - owner.reservedWork
+	if old := p.state.Task(task.Id); holdsReservation(old) {
+		freeWork += computeQuotaWork(old)
+	}
+	if maxTime := max(lifecycle.MinOverrunStep, 1000*max(0, freeWork)/spec.Power); maxTime < ledger.ComputeTotalWork(task)/spec.Power-runTime {
+		task.ExtraWork = spec.Power * (runTime + maxTime - spec.Duration)
+	}
+}
+
 // extendOverrun gives task, a new record of an overrunning job, the longest of several
 // extensions that the free load of its cell allows from now on. It reports whether any fits.
 func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
@@ -50,6 +65,7 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 	runTime := (ledger.ComputeTotalWork(task) - lifecycle.ComputeRemainingWork(now, task)) / spec.Power
 	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
 		task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
+		p.limitExtension(task, runTime)
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
 		// The last extension has ended as planned, so this one needs only the usual padding.

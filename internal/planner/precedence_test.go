@@ -104,3 +104,19 @@ func TestOverrunningJobYieldsItsMemoryToAReservedWindow(t *testing.T) {
 	s.advanceEndless("endless", 30*second)
 	s.expectStatus("waiting", pb.Status_STATUS_SUCCEEDED)
 }
+
+func TestExtensionsStayWithinTheEnergyQuota(t *testing.T) {
+	for _, option := range []specOption{mayOverrun, func(spec *pb.Spec) { spec.MaxDuration = 10 * minute }} {
+		const quotaWork = 1000 * watt * 4 * second
+		s := newTestShard(t, 1, 1)
+		s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
+		s.submit("endless", 1000, second, hour, option)
+		for range 60 {
+			s.advanceEndless("endless", second)
+			if held, _ := s.planner.MeasureTenant("default"); held.ReservedWork > quotaWork {
+				t.Fatalf("reserved work = %d, expected at most %d", held.ReservedWork, quotaWork)
+			}
+		}
+		s.expectFirstInstanceRunning("endless")
+	}
+}

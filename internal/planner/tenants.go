@@ -110,6 +110,13 @@ func (p *Planner) getQuota(name string) quota {
 // countQuotaTasks returns what counts against the tenant's limit on live tasks.
 func (t *tenant) countQuotaTasks() int64 { return t.liveTasks + t.specWeight }
 
+// exceedsLimits reports whether the tenant holds more than this shard's share of a quota.
+func (t *tenant) exceedsLimits() bool {
+	exceeds := func(amount, limit int64) bool { return limit != 0 && amount > limit }
+	return exceeds(t.reserved.Power, t.limits.runningPower) || exceeds(t.reservedWork, t.limits.reservedWork/1000) ||
+		exceeds(t.critical.Power, t.limits.criticalPower) || exceeds(t.countQuotaTasks(), t.limits.liveTasks)
+}
+
 // getTenant returns the named tenant, which is not in the index if it has no live task.
 func (p *Planner) getTenant(name string) *tenant {
 	if owner := p.tenants.byName.Get(name); owner != nil {
@@ -251,6 +258,10 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	for _, name := range names {
 		if owner := p.tenants.byName.Get(name); owner != nil {
 			owner.limits = p.getQuota(name)
+			if owner.exceedsLimits() {
+				// The other shards must give up as much of their shares.
+				p.noteShortfall(name, shortfall{})
+			}
 			weight := owner.limits.weight
 			p.tenants.totalWeight += weight - owner.weight
 			owner.weight = weight

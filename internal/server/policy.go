@@ -106,6 +106,9 @@ func (s *controlService) applyPolicyChange(ctx context.Context, request *serverp
 		if err != nil {
 			return nil, err
 		}
+		if request.Policy.DefaultQuota != nil {
+			return policy, s.escrow.CopyDefaultQuota(ctx)
+		}
 		return policy, s.escrow.CopyPolicy(ctx, s.loadView().ShardCount)
 	default:
 		return &ledgerpb.Policy{}, s.escrow.PrepareLastShard(ctx)

@@ -56,7 +56,21 @@ func (e *Escrow) ChangeDefaultQuota(ctx context.Context, audit *ledgerpb.AuditRe
 	if err != nil {
 		return err
 	}
-	return e.CopyPolicy(ctx, e.LoadView().ShardCount)
+	return e.CopyDefaultQuota(ctx)
+}
+
+// CopyDefaultQuota is CopyPolicy after a change of the default quota. It also rebalances one round of the
+// tenants that exceed an even share, and leaves the others to ReconcileShards. The caller is within RunChange.
+func (e *Escrow) CopyDefaultQuota(ctx context.Context) error {
+	shardCount := e.LoadView().ShardCount
+	if err := e.CopyPolicy(ctx, shardCount); err != nil || shardCount == 1 {
+		return err
+	}
+	tenants, err := e.selectTenants(ctx)
+	for index := 0; err == nil && index < len(tenants); index++ {
+		err = e.visitTenant(ctx, tenants[index])
+	}
+	return err
 }
 
 // PrepareLastShard gives a new shard the policy, and the least share of each

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/base/toposort"
-	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -200,8 +199,7 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
 	}
 	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
-	// The choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
-	owner := shards[slot.Compute(group.tenant, group.name)%len(shards)]
+	owner := r.chooseGroupShard(group, shards)
 	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
 	if err != nil {
 		return 0, err

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -22,6 +23,8 @@ const (
 // shardHealth is what the last probe of a shard has shown.
 type shardHealth struct {
 	isAvailable atomic.Bool
+	// lacksCells is not set during a restore, whose cells are about to return.
+	lacksCells atomic.Bool
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
 	ledgerTime             atomic.Int64
@@ -43,7 +46,19 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 		health.ledgerTime.Store(result.Time)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
+		health.lacksCells.Store(result.MaxCellPower == 0 && !result.Reconciling)
 	}
+}
+
+// chooseGroupShard returns the one of shards that decides a new group. While that shard has a cell in service,
+// the choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
+func (r *Router) chooseGroupShard(group groupName, shards []uint32) uint32 {
+	hash := slot.Compute(group.tenant, group.name)
+	lacksCells := func(shard uint32) bool { return r.shardHealth[shard].lacksCells.Load() }
+	if lacksCells(shards[hash%len(shards)]) {
+		shards = narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), lacksCells))
+	}
+	return shards[hash%len(shards)]
 }
 
 // GetLatestTime returns the latest ledger time that the last successful probe of any shard has shown.

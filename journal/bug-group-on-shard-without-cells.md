@@ -1,0 +1,11 @@
+# New groups went to a shard without cells
+
+**Found by:** An independent test of operations.
+
+**Symptom:** After `add-shard` and `add-platform`, 11 of 20 groups were rejected with `NO_ELIGIBLE_CELL` beside an idle fleet.
+
+**Cause:** The choice hashed over the shards that have a platform name.
+
+**Fix:** `chooseGroupShard` takes another shard if the last probe showed no cell in service. Cost: if a restore loses the pointer of such a group, later members may get the shard that the hash names.
+
+**Test:** `TestNewGroupAvoidsAShardWithoutCells`.

@@ -1,0 +1,11 @@
+# Freed capacity stayed idle behind blocked waiters
+
+**Found by:** An independent test of the planner.
+
+**Symptom:** Twenty tasks that waited for memory, or one that waited for more quota, stalled the small tasks behind them. A critical task did not preempt for 45 s after a pause.
+
+**Cause:** A fill gave up after 8 misses, and a promotion after one. The end of a pause only started fills, which preempt nothing.
+
+**Fix:** A fill skips up to 256 waiters whose memory is not vacant. A promotion backfills tasks that end before the first waiter could have its quota; unconditional skipping would starve that one. The end of a pause retries the urgent waiters. Both scans are bounded, so tasks behind more than 256 blocked ones still start only at their own retries.
+
+**Test:** `internal/planner/precedence_test.go`.
