@@ -68,6 +68,9 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	}
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
+	if owner.limits.reservedWork > 0 && task.ExtraWork > p.state.Task(task.Id).ExtraWork {
+		p.trimPadding(now, task, &demand)
+	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	if !found && level == preemptNone {
 		return nil, false

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // Times, in milliseconds.
@@ -68,8 +69,7 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 		p.limitExtension(task, runTime)
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
-		// The last extension has ended as planned, so this one needs only the usual padding.
-		demand.Work = min(demand.Work, computeContinuationWork(now, task)+spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(spec)))
+		p.trimPadding(now, task, &demand)
 		if profile, found := p.fitProfile(now, task, cell, &demand); found {
 			lifecycle.ReplaceProfile(now, task, profile)
 			lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
@@ -82,6 +82,11 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 	task.ExtraWork = extraWork
 	lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, Never))
 	return false
+}
+
+// trimPadding leaves the usual padding in the demand of a task whose last extension has ended as planned.
+func (p *Planner) trimPadding(now int64, task *ledgerpb.Task, demand *timeline.Demand) {
+	demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(task.Spec)))
 }
 
 // mustAwaitFill reports whether an overrunning job lets its reservation end, so

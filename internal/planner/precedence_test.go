@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestTaskAboveALoweredQuotaBlocksNoOther(t *testing.T) {
@@ -115,6 +116,9 @@ func TestExtensionsStayWithinTheEnergyQuota(t *testing.T) {
 			s.advanceEndless("endless", second)
 			if held, _ := s.planner.MeasureTenant("default"); held.ReservedWork > quotaWork {
 				t.Fatalf("reserved work = %d, expected at most %d", held.ReservedWork, quotaWork)
+			}
+			if remainingTime := lifecycle.GetReservationEnd(s.tasks["endless"]) - s.now; remainingTime > 4*second+lifecycle.ProfilePadding {
+				t.Fatalf("the reservation lasts %d ms more, expected at most the quota's 4 s and the padding", remainingTime)
 			}
 		}
 		s.expectFirstInstanceRunning("endless")
