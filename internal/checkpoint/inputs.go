@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
@@ -53,7 +54,10 @@ func (s *Store) OpenResult(ctx context.Context, id ObjectID, version Version) (*
 func (l *LocalTree) Close() { l.tree.close() }
 
 // ListFiles is [RemoteTree.ListFiles].
-func (l *LocalTree) ListFiles() ([]FileInfo, error) { return l.tree.listFiles() }
+func (l *LocalTree) ListFiles() ([]FileInfo, error) {
+	files, err := l.tree.iterateFiles()
+	return slices.Collect(files), err
+}
 
 // ReadFile is [RemoteTree.ReadFile].
 func (l *LocalTree) ReadFile(path string, offset int64, consume func(data []byte) error) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,11 @@ func (d plainDirectory) listFiles() ([]FileInfo, error) {
 		return nil
 	})
 	return files, classifyMissingFile(err)
+}
+
+func (d plainDirectory) iterateFiles() (iter.Seq[FileInfo], error) {
+	files, err := d.listFiles()
+	return slices.Values(files), err
 }
 
 func (d plainDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {

@@ -109,11 +109,7 @@ func (o *object) close() error {
 	if isSweepRequested {
 		err = o.sweep()
 	}
-	for _, p := range o.packs {
-		if p.file != nil {
-			p.file.Close()
-		}
-	}
+	o.closePacks()
 	s.mutex.Lock()
 	delete(s.objects, o.id)
 	s.mutex.Unlock()
@@ -250,15 +246,24 @@ func (o *object) appendChunk(destination []byte, digest Digest) ([]byte, error) 
 }
 
 func (o *object) markCorrupt(digest Digest, stored location) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.index[digest] == stored {
-		delete(o.index, digest)
-	}
+	position := chunkPosition{stored.pack.number, stored.offset}
+	var shared *object // differs from o if that is a result of pinTree
 	o.updateHealth(func(h *health) {
 		if h.corruptChunks == nil {
 			h.corruptChunks = map[chunkPosition]bool{}
 		}
-		h.corruptChunks[chunkPosition{stored.pack.number, stored.offset}] = true
+		h.corruptChunks[position], shared = true, o.store.objects[o.id]
 	})
+	o.removeFromIndex(digest, position)
+	if shared != nil {
+		shared.removeFromIndex(digest, position)
+	}
+}
+
+func (o *object) removeFromIndex(digest Digest, position chunkPosition) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if stored, exists := o.index[digest]; exists && position == (chunkPosition{stored.pack.number, stored.offset}) {
+		delete(o.index, digest)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 )
 
@@ -21,14 +22,22 @@ type storedTree struct {
 	manifest *manifest
 	entries  map[entryKey]*entry
 	scratch  buffer
+	// openPacks is nil unless object is a result of pinTree.
+	openPacks map[*pack]bool
 }
+
+// maxOpenPacks bounds the file descriptors of one open tree.
+const maxOpenPacks = 32
 
 func (s *Store) openTree(id ObjectID, version Version, kind TreeKind) (*storedTree, error) {
 	o, stored, err := s.openVersion(id, version)
 	if err != nil {
 		return nil, s.reportDamage(id, err)
 	}
-	return &storedTree{object: o, manifest: stored.manifests[kind], entries: stored.manifests[kind].indexEntries()}, nil
+	m := stored.manifests[kind]
+	reader := o.pinTree(m)
+	_ = o.close()
+	return &storedTree{object: reader, manifest: m, entries: m.indexEntries(), openPacks: map[*pack]bool{}}, nil
 }
 
 // reportDamage calls OnDamage if err, which it returns, is [ErrCorrupt].
@@ -39,7 +48,21 @@ func (s *Store) reportDamage(id ObjectID, err error) error {
 	return err
 }
 
-func (t *storedTree) close() { _ = t.object.close() }
+func (t *storedTree) close() {
+	t.object.closePacks()
+	t.object.store.unpinTree(t.object)
+}
+
+// limitOpenPacks precedes a read of c.
+func (t *storedTree) limitOpenPacks(c chunk) {
+	if stored, _ := t.object.findChunk(c.digest); t.openPacks != nil && !t.openPacks[stored.pack] {
+		if len(t.openPacks) == maxOpenPacks {
+			t.object.closePacks()
+			clear(t.openPacks)
+		}
+		t.openPacks[stored.pack] = true
+	}
+}
 
 // findFile returns the regular file at path, which may be a hard link, or nil.
 func (t *storedTree) findFile(path string) *entry {
@@ -64,14 +87,14 @@ func resolveFile(e *entry) *entry {
 	return e
 }
 
-func (t *storedTree) listFiles() ([]FileInfo, error) {
-	var files []FileInfo
-	for _, e := range t.manifest.getEntries() {
-		if file := resolveFile(e); file != nil {
-			files = append(files, FileInfo{e.getPath(), file.size})
+func (t *storedTree) iterateFiles() (iter.Seq[FileInfo], error) {
+	return func(yield func(FileInfo) bool) {
+		for _, e := range t.manifest.getEntries() {
+			if file := resolveFile(e); file != nil && !yield(FileInfo{e.getPath(), file.size}) {
+				return
+			}
 		}
-	}
-	return files, nil
+	}, nil
 }
 
 // readFile writes the verified content of a regular file, from offset to its end,
@@ -108,6 +131,7 @@ func (t *storedTree) readRange(file *entry, offset int64) ([]byte, error) {
 		next := file.extents[index]
 		holeEnd = next.offset
 		if next.offset <= offset {
+			t.limitOpenPacks(next.chunk)
 			data, err := t.object.readChunk(next.chunk, &t.scratch)
 			if err != nil {
 				return nil, t.object.store.reportDamage(t.object.id, err)

@@ -181,15 +181,16 @@ func (o *object) compact(ctx context.Context) error {
 	return w.flush()
 }
 
-// sweep deletes temporary files and the packs that no version reads from, or
-// all but the logs if no version is left. The object must have no user. While anything
+// sweep deletes temporary files and the packs that no version or open tree reads from, or
+// all but the logs if neither is left. The object must have no user. While anything
 // is damaged every pack stays, since a later read may succeed and the copy may be the last.
 func (o *object) sweep() error {
 	versions, err := o.store.listVersions(o.id)
 	if err != nil {
 		return err
 	}
-	if len(versions) == 0 {
+	livePaths := o.postponePinnedPacks()
+	if len(versions) == 0 && len(livePaths) == 0 {
 		o.updateHealth(func(h *health) { *h = health{} })
 		// A version that outlived its packs in a power loss would count as a copy.
 		if err := o.store.sync.SyncDirectory(o.directory); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -201,7 +202,6 @@ func (o *object) sweep() error {
 	if err != nil {
 		return err
 	}
-	livePaths := map[string]bool{}
 	for p := range liveChunks {
 		livePaths[p.path] = true
 	}

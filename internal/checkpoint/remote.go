@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -61,17 +62,28 @@ func (r *RemoteTree) Close() { r.stream.close() }
 // ListFiles returns the tree's regular files.
 func (r *RemoteTree) ListFiles() ([]FileInfo, error) {
 	var files []FileInfo
+	err := r.VisitFiles(func(file FileInfo) error {
+		files = append(files, file)
+		return nil
+	})
+	return files, err
+}
+
+// VisitFiles passes the tree's regular files, whose paths may total gigabytes, to visit. An error from visit closes the tree.
+func (r *RemoteTree) VisitFiles(visit func(FileInfo) error) error {
 	_, err := r.sendQuery(&pb.Query{}, func(payload []byte) error {
 		list := &pb.FileList{}
 		if proto.Unmarshal(payload, list) != nil {
 			return r.stream.newProtocolError("a malformed file list")
 		}
 		for _, file := range list.Files {
-			files = append(files, FileInfo{string(file.Path), file.Size})
+			if err := visit(FileInfo{string(file.Path), file.Size}); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
-	return files, err
+	return err
 }
 
 // ReadFile passes a file's content, from offset to its end, to consume. Each
@@ -117,7 +129,7 @@ func (s *stream) readReply(consume func([]byte) error) (*pb.Reply, error) {
 
 // fileTree is what a [RemoteTree] reads.
 type fileTree interface {
-	listFiles() ([]FileInfo, error)
+	iterateFiles() (iter.Seq[FileInfo], error)
 	readFile(ctx context.Context, path string, offset int64, destination io.Writer) error
 	close()
 }
@@ -192,24 +204,27 @@ func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
 }
 
 func writeFileList(output pacedWriter, tree fileTree) error {
-	files, err := tree.listFiles()
+	files, err := tree.iterateFiles()
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(files, filesPerFrame) {
-		list := &pb.FileList{}
-		for _, file := range batch {
-			list.Files = append(list.Files, &pb.Entry{Path: []byte(file.Path), Size: file.Size})
-		}
+	list := &pb.FileList{}
+	writeFrame := func() error {
 		payload, err := proto.Marshal(list)
-		if err != nil {
-			return err
+		if err == nil && len(list.Files) > 0 {
+			_, err = output.Write(payload)
 		}
-		if _, err := output.Write(payload); err != nil {
-			return err
+		list.Files = nil
+		return err
+	}
+	for file := range files {
+		if list.Files = append(list.Files, &pb.Entry{Path: []byte(file.Path), Size: file.Size}); len(list.Files) == filesPerFrame {
+			if err := writeFrame(); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return writeFrame()
 }
 
 // pacedWriter sends each write, of at most maxFrameBytes, as one data frame.

@@ -39,15 +39,16 @@ type Store struct {
 	isDirectorySynced atomic.Bool
 
 	mutex   sync.Mutex
-	objects map[ObjectID]*object // the open ones
-	health  map[ObjectID]*health // only of large or corrupt objects
+	objects map[ObjectID]*object     // the open ones
+	health  map[ObjectID]*health     // only of large or corrupt objects
+	pins    map[ObjectID]*readerPins // only of objects with an open tree
 }
 
 // NewStore returns the store in directory, which is created on the first write.
 func NewStore(directory string) *Store {
 	return &Store{
 		Faults: noFaults{}, OnDamage: func(ObjectID) {}, sync: (*os.File).Sync, readAt: (*os.File).ReadAt,
-		directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{},
+		directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}, pins: map[ObjectID]*readerPins{},
 	}
 }
 
