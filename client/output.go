@@ -15,6 +15,9 @@ import (
 // MaxOutputRanges bounds ReadOutputsRequest.Ranges.
 const MaxOutputRanges = 10_000
 
+// maxBatchNameBytes keeps a ReadOutputsRequest within the server's limit on messages.
+const maxBatchNameBytes = 4 << 20
+
 // ListOutputs returns a task's committed outputs in order of name.
 func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
 	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID})
@@ -26,12 +29,18 @@ func (c *Client) ListStateFiles(ctx context.Context, tenant, requestID string) (
 }
 
 func (c *Client) listFiles(ctx context.Context, request *umbrav1.ListOutputsRequest) (outputs []*umbrav1.OutputFile, err error) {
-	err = c.resumeTransfer(ctx, func(server grpc.ClientConnInterface, _ func()) error {
-		response, err := umbrav1.NewOutputServiceClient(server).ListOutputs(ctx, request, c.token)
-		outputs = response.GetOutputs()
-		return err
-	})
-	return outputs, err
+	for request.AfterName = new(""); ; request.AfterName = &outputs[len(outputs)-1].Name {
+		var page *umbrav1.ListOutputsResponse
+		if err := c.resumeTransfer(ctx, func(server grpc.ClientConnInterface, _ func()) (err error) {
+			page, err = umbrav1.NewOutputServiceClient(server).ListOutputs(ctx, request, c.token)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if outputs = append(outputs, page.Outputs...); !page.HasMore {
+			return outputs, nil
+		}
+	}
 }
 
 // DownloadOutputs writes outputs, which are from ListOutputs, below directory.
@@ -95,7 +104,10 @@ type outputDownload struct {
 }
 
 func (d *outputDownload) transferBatch(ctx context.Context, c *Client) error {
-	count := min(len(d.queued), MaxOutputRanges)
+	count := 0
+	for byteCount := 0; count < min(len(d.queued), MaxOutputRanges) && byteCount < maxBatchNameBytes; count++ {
+		byteCount += len(d.queued[count].name)
+	}
 	d.pending, d.queued = d.queued[:count], d.queued[count:]
 	err := followResumableStream(ctx, c,
 		func(ctx context.Context, server grpc.ClientConnInterface) (umbrav1.OutputService_ReadOutputsClient, error) {

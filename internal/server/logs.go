@@ -158,7 +158,8 @@ func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell
 }
 
 func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
-	tree, fileSizes, err := r.openTaskTree(ctx, r.key, checkpoint.ResultTree, logPrefix)
+	fileSizes := map[string]int64{}
+	tree, err := r.openTaskTree(ctx, r.key, checkpoint.ResultTree, logPrefix, collectSizes(fileSizes))
 	if tree == nil {
 		return err
 	}

@@ -2,11 +2,9 @@ package server
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -53,9 +51,12 @@ func explainMissingData(task *ledgerpb.Task) error {
 	return status.Errorf(codes.NotFound, "the outputs and logs of task %q have expired", task.RequestId)
 }
 
-// openTaskTree returns one of a task's acknowledged trees with the size of each
-// file below prefix. The tree is nil if the task has none.
-func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string) (*checkpoint.RemoteTree, map[string]int64, error) {
+// fileVisitor takes a file with its name, which lacks the prefix of its path.
+type fileVisitor func(name string, file checkpoint.FileInfo) error
+
+// openTaskTree returns one of a task's acknowledged trees, and visits its
+// files below prefix. The tree is nil if the task has none.
+func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string, visit fileVisitor) (*checkpoint.RemoteTree, error) {
 	tree, err := s.openTree(ctx, kind, func() (*storedObject, error) {
 		task, object, err := s.findTaskData(ctx, key)
 		if err == nil && kind == checkpoint.StateTree && (object == nil || !object.KeepsState || len(object.Content.GetStateTree()) == 0) {
@@ -65,37 +66,34 @@ func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kin
 		return object, err
 	})
 	if tree == nil {
-		return nil, nil, err
+		return nil, err
 	}
-	fileSizes, err := listFileSizes(tree, prefix)
-	if err != nil {
+	if err := visitFilesBelow(tree, prefix, visit); err != nil {
 		tree.Close()
-		return nil, nil, convertCellError(ctx, err)
+		return nil, convertCellError(ctx, err)
 	}
-	return tree, fileSizes, nil
+	return tree, nil
 }
 
-// openTaskFiles opens a task's outputs, or the state that it keeps, and returns their files by name. The tree may be nil.
-func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool) (*checkpoint.RemoteTree, map[string]checkpoint.FileInfo, error) {
+// openTaskFiles opens a task's outputs, or the state that it keeps, and visits their files. The tree may be nil.
+func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool, visit fileVisitor) (*checkpoint.RemoteTree, error) {
 	kind, prefix := checkpoint.ResultTree, outputPrefix
 	if isState {
 		kind, prefix = checkpoint.StateTree, ""
 		if task, _, err := s.findTaskData(ctx, key); err != nil {
-			return nil, nil, err
+			return nil, err
 		} else if ledger.HasProcessLayout(task.Spec) {
 			prefix = ledger.ProcessFilesDirectory + "/"
 		}
 	}
-	tree, fileSizes, err := s.openTaskTree(ctx, key, kind, prefix)
-	files := make(map[string]checkpoint.FileInfo, len(fileSizes))
-	for path, size := range fileSizes {
-		files[escapeInvalidUTF8(path)] = checkpoint.FileInfo{Path: prefix + path, Size: size}
-	}
-	return tree, files, err
+	return s.openTaskTree(ctx, key, kind, prefix, func(name string, file checkpoint.FileInfo) error { return visit(escapeInvalidUTF8(name), file) })
 }
 
 // escapeInvalidUTF8 replaces each byte of path that is not UTF-8, which no protobuf string can hold, by %XX.
 func escapeInvalidUTF8(path string) string {
+	if utf8.ValidString(path) {
+		return path
+	}
 	var escaped strings.Builder
 	for len(path) > 0 {
 		character, length := utf8.DecodeRuneInString(path)
@@ -109,34 +107,27 @@ func escapeInvalidUTF8(path string) string {
 	return escaped.String()
 }
 
-// listFileSizes returns the sizes of the files below prefix, by path without it.
-func listFileSizes(tree *checkpoint.RemoteTree, prefix string) (map[string]int64, error) {
-	files, err := tree.ListFiles()
-	fileSizes := map[string]int64{}
-	for _, file := range files {
+func visitFilesBelow(tree *checkpoint.RemoteTree, prefix string, visit fileVisitor) error {
+	return tree.VisitFiles(func(file checkpoint.FileInfo) error {
 		if name, isBelow := strings.CutPrefix(file.Path, prefix); isBelow {
-			fileSizes[name] = file.Size
+			return visit(name, file)
 		}
-	}
-	return fileSizes, err
+		return nil
+	})
 }
 
-func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOutputsRequest) (*umbrav1.ListOutputsResponse, error) {
-	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
-	if err != nil {
-		return nil, err
+// collectSizes returns a visitor that adds each file to fileSizes.
+func collectSizes(fileSizes map[string]int64) fileVisitor {
+	return func(name string, file checkpoint.FileInfo) error {
+		fileSizes[name] = file.Size
+		return nil
 	}
-	response := &umbrav1.ListOutputsResponse{}
-	tree, files, err := s.openTaskFiles(ctx, key, request.CheckpointState)
-	if tree == nil {
-		return response, err
-	}
-	tree.Close()
-	for name, file := range files {
-		response.Outputs = append(response.Outputs, &umbrav1.OutputFile{Name: name, SizeBytes: file.Size})
-	}
-	slices.SortFunc(response.Outputs, func(a, b *umbrav1.OutputFile) int { return cmp.Compare(a.Name, b.Name) })
-	return response, nil
+}
+
+// listFileSizes returns the sizes of the files below prefix, by path without it.
+func listFileSizes(tree *checkpoint.RemoteTree, prefix string) (map[string]int64, error) {
+	fileSizes := map[string]int64{}
+	return fileSizes, visitFilesBelow(tree, prefix, collectSizes(fileSizes))
 }
 
 func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream umbrav1.OutputService_ReadOutputsServer) error {
@@ -150,7 +141,16 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 	if checker.Err() != nil || len(request.Ranges) == 0 {
 		return checker.Err()
 	}
-	tree, files, err := s.openTaskFiles(ctx, key, request.CheckpointState)
+	files := map[string]checkpoint.FileInfo{}
+	for _, requested := range request.Ranges {
+		files[requested.Name] = checkpoint.FileInfo{}
+	}
+	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, func(name string, file checkpoint.FileInfo) error {
+		if _, isRequested := files[name]; isRequested {
+			files[name] = file
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -158,8 +158,8 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 		defer tree.Close()
 	}
 	for _, requested := range request.Ranges {
-		file, exists := files[requested.Name]
-		if !exists {
+		file := files[requested.Name]
+		if file.Path == "" {
 			return status.Errorf(codes.NotFound, "task %q has no committed output %.300q", key.RequestId, requested.Name)
 		}
 		offset := checker.CheckRange("ranges.offset", requested.Offset, file.Size)

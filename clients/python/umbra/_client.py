@@ -402,8 +402,20 @@ class Client:
         checkpoint_state selects the files of the last checkpoint of a task that failed or was rejected instead.
         """
         request = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
-        response = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
-        return {output["name"]: int(output.get("sizeBytes", 0)) for output in response.get("outputs", [])}
+        sizes: dict[str, int] = {}
+        request["afterName"] = ""
+        while True:
+            try:
+                page = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
+            except UmbraError as error:
+                if 'unknown field "afterName"' not in error.message:
+                    raise
+                del request["afterName"]  # A server of an earlier release returns the whole list.
+                continue
+            sizes |= {output["name"]: int(output.get("sizeBytes", 0)) for output in page.get("outputs", [])}
+            if not page.get("hasMore"):
+                return sizes
+            request["afterName"] = page["outputs"][-1]["name"]
 
     def download_outputs(self, request_id: str, directory: StrPath, *, checkpoint_state: bool = False) -> list[Path]:
         """Write the committed outputs below directory, replacing files of the same names, and return their paths.
