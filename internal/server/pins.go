@@ -25,7 +25,8 @@ import (
 const (
 	pinSweepInterval = 30 * time.Second
 	// pinClockMargin allows for the clock of a shard's next leader, in milliseconds.
-	pinClockMargin = 500
+	pinClockMargin   = 500
+	maxUnpinAttempts = 3
 )
 
 type artifactName struct{ tenant, name string }
@@ -64,7 +65,7 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 	})
 }
 
-// lowerPin applies usage to artifact, whose record was read before the scan began.
+// lowerPin applies usage to artifact, whose record was read before the scan began. It fails with codes.Aborted if that was pinned again.
 func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
 	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]
 	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.decidedThroughTime {
@@ -72,8 +73,7 @@ func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usa
 	}
 	unpin := &ledgerpb.UnpinArtifact{PinnedUntil: neededUntil, ObjectId: artifact.Id, SubmissionDeadline: artifact.SubmissionDeadline}
 	_, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: artifact.Tenant, Name: artifact.Name}, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Unpin{Unpin: unpin}}, nil)
-	if code := status.Code(err); code == codes.Aborted || code == codes.NotFound {
-		// It was pinned again, or deleted.
+	if status.Code(err) == codes.NotFound {
 		return nil
 	}
 	return err
@@ -81,6 +81,16 @@ func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usa
 
 // releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
 func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) error {
+	// A new pin may be that of a call that changes nothing, such as the repeated submission of a finished task.
+	for range maxUnpinAttempts {
+		if err := s.tryReleasePin(ctx, key); status.Code(err) != codes.Aborted {
+			return err
+		}
+	}
+	return status.Errorf(codes.Aborted, "submissions or updates that name artifact %q keep arriving; try again when they have stopped", key.Name)
+}
+
+func (s *dataRelay) tryReleasePin(ctx context.Context, key *shardpb.ArtifactKey) error {
 	artifact, err := s.findArtifact(ctx, key)
 	if status.Code(err) == codes.NotFound || err == nil && (!s.isUpgraded() || artifact.PinnedUntil == 0) {
 		return nil
@@ -123,7 +133,9 @@ func (s *Server) lowerLedPins(ctx context.Context) error {
 	}
 	usage, err := s.data.scanInputs(ctx, "")
 	for index := 0; err == nil && index < len(pinned); index++ {
-		err = s.data.lowerPin(ctx, pinned[index], usage)
+		if err = s.data.lowerPin(ctx, pinned[index], usage); status.Code(err) == codes.Aborted {
+			err = nil
+		}
 	}
 	return err
 }
