@@ -208,7 +208,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 
 // sendRequests runs until the stream fails, which its receiver also observes.
 func (s *session) sendRequests(ctx context.Context, stream messageStream) {
-	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true}
+	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true, JoinsTasks: true}
 	for {
 		s.fillRequest(request)
 		if stream.SendMsg(request) != nil {

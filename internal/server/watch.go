@@ -28,21 +28,25 @@ const unwatchedSequence = math.MaxUint64
 
 // watcher interleaves the change feeds of the shards. A task has one owner, so
 // its versions stay in order. The cursor holds one sequence a shard; a shard
-// that it lacks was added later, and is read from its start.
+// that it lacks was added later, and is read from its start. Within a large
+// commit, the sequences are followed by one task offset a shard and by one byte.
 type watcher struct {
 	*taskService
 	request *umbrav1.WatchTasksRequest
 	filter  *storepb.TaskFilter
 	stream  grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]
 
-	// mutex orders the responses, and guards sequences.
+	// mutex orders the responses, and guards sequences and taskOffsets.
 	mutex     sync.Mutex
 	sequences []uint64
+	// taskOffsets holds the WatchRequest.TaskOffset of each shard.
+	taskOffsets []uint64
 }
 
 func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
 	ctx := stream.Context()
 	w := &watcher{taskService: s, request: request, stream: stream, sequences: make([]uint64, s.loadView().ShardCount)}
+	w.taskOffsets = make([]uint64, len(w.sequences))
 	w.filter, err = s.resolveFilter(ctx, request.Filter)
 	if err != nil {
 		return err
@@ -50,14 +54,19 @@ func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc
 	if request.IncludeCells && getCaller(ctx).role != roleOperator {
 		return status.Error(codes.PermissionDenied, "include_cells requires the role operator")
 	}
+	if request.Cursor != "" {
+		if err := w.parseCursor(); err != nil {
+			return err
+		}
+	}
 	shards, err := w.selectShards(ctx)
 	if err != nil {
 		return err
 	}
 	if request.Cursor == "" {
 		err = w.startAtPresent(ctx, shards)
-	} else {
-		err = w.startAtCursor(shards)
+	} else if slices.ContainsFunc(shards, w.isUnwatched) {
+		err = status.Error(codes.OutOfRange, "cursor is from a watch of another task, or of one that is no longer retained")
 	}
 	if err != nil {
 		return err
@@ -69,8 +78,11 @@ func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc
 	return group.Wait()
 }
 
-// selectShards returns every shard, or the owner if the watch is of one existing task.
+// selectShards returns every shard, or the owner if the watch is of one task. Only the cursor has the owner of an expired task.
 func (w *watcher) selectShards(ctx context.Context) (shards []uint32, err error) {
+	for shard := range w.sequences {
+		shards = append(shards, uint32(shard))
+	}
 	if len(w.sequences) > 1 && w.filter.Tenant != "" && len(w.filter.RequestIds) == 1 && !w.request.IncludeCells {
 		key := &ledgerpb.TaskKey{Tenant: w.filter.Tenant, RequestId: w.filter.RequestIds[0]}
 		_, owner, err := w.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
@@ -80,12 +92,14 @@ func (w *watcher) selectShards(ctx context.Context) (shards []uint32, err error)
 		if status.Code(err) != codes.NotFound {
 			return []uint32{owner}, err
 		}
-	}
-	for shard := range w.sequences {
-		shards = append(shards, uint32(shard))
+		if watched := slices.DeleteFunc(slices.Clone(shards), w.isUnwatched); len(watched) > 0 {
+			return watched, nil
+		}
 	}
 	return shards, nil
 }
+
+func (w *watcher) isUnwatched(shard uint32) bool { return w.sequences[shard] == unwatchedSequence }
 
 var errResumeWatch = status.Error(codes.Unavailable, "the server is stopping or a shard was added; resume from the cursor")
 
@@ -101,11 +115,15 @@ func (w *watcher) startAtPresent(ctx context.Context, shards []uint32) error {
 	}); err != nil {
 		return err
 	}
-	return w.stream.Send(newWatchResponse(nil, w.sequences))
+	return w.stream.Send(w.newResponse(nil))
 }
 
-func (w *watcher) startAtCursor(shards []uint32) error {
+func (w *watcher) parseCursor() error {
 	data, err := base64.RawURLEncoding.DecodeString(w.request.Cursor)
+	var offsets []byte
+	if len(data)%16 == 1 {
+		data, offsets = data[:len(data)/2], data[len(data)/2:]
+	}
 	if err != nil || len(data)%8 != 0 || len(data) == 0 || len(data)/8 > directory.MaxShards {
 		return status.Error(codes.InvalidArgument, "cursor is not the cursor of an earlier response")
 	}
@@ -115,8 +133,8 @@ func (w *watcher) startAtCursor(shards []uint32) error {
 	for shard := range len(data) / 8 {
 		w.sequences[shard] = binary.BigEndian.Uint64(data[8*shard:])
 	}
-	if slices.ContainsFunc(shards, func(shard uint32) bool { return w.sequences[shard] == unwatchedSequence }) {
-		return status.Error(codes.OutOfRange, "cursor is from a watch of another task, or of one that is no longer retained")
+	for shard := range len(offsets) / 8 {
+		w.taskOffsets[shard] = binary.BigEndian.Uint64(offsets[8*shard:])
 	}
 	return nil
 }
@@ -124,9 +142,9 @@ func (w *watcher) startAtCursor(shards []uint32) error {
 // followShard outlasts an outage of its shard while another of shards is
 // available. Otherwise this server may be the one cut off, and the client should leave it.
 func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32) error {
-	for after := w.readSequence(shard); ; after = w.readSequence(shard) {
+	for {
 		var sendErr error
-		err := w.router.Watch(ctx, shard, &shardpb.WatchRequest{After: after, Tasks: w.filter, Cells: w.request.IncludeCells}, func(result *shardpb.WatchResult) error {
+		err := w.router.Watch(ctx, shard, w.newShardRequest(shard), func(result *shardpb.WatchResult) error {
 			sendErr = w.sendResult(shard, result)
 			return sendErr
 		})
@@ -137,10 +155,15 @@ func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32
 	}
 }
 
-func (w *watcher) readSequence(shard uint32) uint64 {
+func (w *watcher) newShardRequest(shard uint32) *shardpb.WatchRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.sequences[shard]
+	request := &shardpb.WatchRequest{After: w.sequences[shard], Tasks: w.filter, Cells: w.request.IncludeCells}
+	// A replica of an earlier release would ignore the offset.
+	if w.hasVersion3() || w.taskOffsets[shard] > 0 {
+		request.TaskOffset = new(uint32(w.taskOffsets[shard]))
+	}
+	return request
 }
 
 func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
@@ -153,8 +176,8 @@ func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
 	if w.isDraining.Load() || int(w.loadView().ShardCount) > len(w.sequences) {
 		return errResumeWatch
 	}
-	w.sequences[shard] = result.Sequence
-	response := newWatchResponse(commits, w.sequences)
+	w.sequences[shard], w.taskOffsets[shard] = result.Sequence, uint64(result.TaskOffset)
+	response := w.newResponse(commits)
 	for other, sequence := range w.sequences {
 		if uint32(other) != shard && sequence != unwatchedSequence && !w.submissions.IsAvailable(uint32(other)) {
 			response.UnavailableShards = append(response.UnavailableShards, uint32(other))
@@ -163,12 +186,18 @@ func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
 	return w.stream.Send(response)
 }
 
-func newWatchResponse(commits []*umbrav1.Commit, sequences []uint64) *umbrav1.WatchTasksResponse {
+func (w *watcher) newResponse(commits []*umbrav1.Commit) *umbrav1.WatchTasksResponse {
 	var cursor []byte
-	for _, sequence := range sequences {
+	for _, sequence := range w.sequences {
 		cursor = binary.BigEndian.AppendUint64(cursor, sequence)
 	}
-	return &umbrav1.WatchTasksResponse{Commits: commits, Cursor: base64.RawURLEncoding.EncodeToString(cursor), Sequences: slices.Clone(sequences)}
+	if slices.Max(w.taskOffsets) > 0 {
+		for _, offset := range w.taskOffsets {
+			cursor = binary.BigEndian.AppendUint64(cursor, offset)
+		}
+		cursor = append(cursor, 0)
+	}
+	return &umbrav1.WatchTasksResponse{Commits: commits, Cursor: base64.RawURLEncoding.EncodeToString(cursor), Sequences: slices.Clone(w.sequences)}
 }
 
 // convertCommits depends only on the transactions and the caller, so every server sends the same commits.

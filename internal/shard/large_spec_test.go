@@ -100,8 +100,8 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 	}
 	feed := require.Value(restored.records.ReadFeed(t.Context(), 0))
 	for _, transaction := range feed {
-		require.Value(restored.records.RestoreSpecs(transaction, ""))
 		for _, task := range transaction.Tasks {
+			require.Value(restored.records.RestoreSpec(task))
 			if len(task.Spec.GetLabels()) == 0 {
 				t.Errorf("transaction %d of the feed lacks the spec of %s", transaction.Sequence, task.RequestId)
 			}
@@ -118,8 +118,8 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 		}
 	}
 	follower.requireLargeTasks("live")
-	expired := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{{Id: repeated.results[0].Task.Id}}}
-	if _, err := follower.records.RestoreSpecs(expired, ""); !errors.Is(err, store.ErrCursorExpired) {
+	expired := &ledgerpb.Task{Id: repeated.results[0].Task.Id}
+	if _, err := follower.records.RestoreSpec(expired); !errors.Is(err, store.ErrCursorExpired) {
 		t.Errorf("error = %v for the spec of an expired task, expected ErrCursorExpired", err)
 	}
 }

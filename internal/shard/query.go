@@ -167,7 +167,8 @@ func addObject(state *ledger.State, object *ledgerpb.Object, result *shardpb.Que
 func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
 	result.Cells = append(result.Cells, summarizeCell(cell, result.Time, len(cell.Timeline.Steps(result.Time))))
 	for task := range cell.Tasks() {
-		result.Tasks = append(result.Tasks, task)
+		// The specs of one cell can exceed a message.
+		result.Tasks = append(result.Tasks, ledger.ReplaceSpec(task, &ledgerpb.Spec{}))
 		addJob(result.Cells[0], task, result.Time)
 	}
 	for object := range cell.Objects() {

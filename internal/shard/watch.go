@@ -17,7 +17,9 @@ const (
 	// pollDelay keeps a selective watcher from waking for every entry.
 	pollDelay = 5 * time.Millisecond
 	// pollResultBytes is the size at which a result takes no more transactions.
-	pollResultBytes    = 256 << 10
+	pollResultBytes = 256 << 10
+	// partBytes is the size at which a result ends within a transaction, whose specs can exceed a message.
+	partBytes          = 16 << 20
 	maxTenantFeedScans = 4
 )
 
@@ -35,7 +37,7 @@ func (r *Replica) Poll(ctx context.Context, request *shardpb.WatchRequest) (*sha
 			return nil, fmt.Errorf("sequence=%d is after the shard's last, %d: %w", request.After, present.Sequence, store.ErrCursorExpired)
 		}
 	}
-	result := &shardpb.WatchResult{Sequence: request.After}
+	result := &shardpb.WatchResult{Sequence: request.After, TaskOffset: request.GetTaskOffset()}
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err := r.collectChanges(pollContext, request, result)
@@ -93,32 +95,49 @@ func (r *Replica) scanFeed(ctx context.Context, request *shardpb.WatchRequest, r
 	}
 	for index, byteCount := 0, 0; index < len(transactions) && byteCount < pollResultBytes; index++ {
 		transaction := transactions[index]
-		if request.Tasks != nil {
-			specBytes, err := r.store.RestoreSpecs(transaction, request.Tasks.Tenant)
-			if err != nil {
-				return err
-			}
-			byteCount += specBytes
+		tasks, taskBytes, err := r.selectTasks(request, transaction, &result.TaskOffset)
+		if err != nil {
+			return err
 		}
-		result.Sequence = transaction.Sequence
-		if selected := selectRecords(request, transaction); selected != nil {
-			result.Transactions = append(result.Transactions, selected)
-			byteCount += selected.SizeVT()
+		if int(result.TaskOffset) < len(transaction.Tasks) {
+			result.Transactions = append(result.Transactions, &ledgerpb.Transaction{Sequence: transaction.Sequence, Time: transaction.Time, Tasks: tasks})
+			return nil
 		}
+		result.Sequence, result.TaskOffset = transaction.Sequence, 0
+		selected := selectRecords(request, transaction, tasks)
+		result.Transactions = appendIfPresent(result.Transactions, selected)
+		byteCount += max(taskBytes, selected.SizeVT())
 	}
 	return nil
 }
 
-// selectRecords reduces a transaction to the records that request selects, or to nil.
-func selectRecords(request *shardpb.WatchRequest, transaction *ledgerpb.Transaction) *ledgerpb.Transaction {
-	var tasks []*ledgerpb.Task
-	var cells []*ledgerpb.Cell
-	var settings []*ledgerpb.Setting
-	for _, task := range transaction.Tasks {
-		if request.Tasks != nil && store.MatchTask(request.Tasks, task) {
-			tasks = append(tasks, task)
+// selectTasks returns the tasks that request selects from offset on, and advances
+// offset past them. readBytes is their size and that of the other specs that it has read.
+func (r *Replica) selectTasks(request *shardpb.WatchRequest, transaction *ledgerpb.Transaction, offset *uint32) (tasks []*ledgerpb.Task, readBytes int, err error) {
+	selectedBytes := 0
+	for ; int(*offset) < len(transaction.Tasks) && (selectedBytes < partBytes || request.TaskOffset == nil); *offset++ {
+		// The spec of a task that the filter does not select may have expired.
+		task := transaction.Tasks[*offset]
+		if request.Tasks == nil || !store.MatchRecord(request.Tasks, task) {
+			continue
+		}
+		specBytes, err := r.store.RestoreSpec(task)
+		if err != nil {
+			return nil, 0, err
+		}
+		if store.MatchTask(request.Tasks, task) {
+			tasks, selectedBytes = append(tasks, task), selectedBytes+task.SizeVT()
+		} else {
+			readBytes += specBytes
 		}
 	}
+	return tasks, readBytes + selectedBytes, nil
+}
+
+// selectRecords reduces a transaction to tasks and the other records that request selects, or to nil.
+func selectRecords(request *shardpb.WatchRequest, transaction *ledgerpb.Transaction, tasks []*ledgerpb.Task) *ledgerpb.Transaction {
+	var cells []*ledgerpb.Cell
+	var settings []*ledgerpb.Setting
 	if request.Cells {
 		cells = transaction.Cells
 	}

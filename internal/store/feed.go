@@ -18,6 +18,8 @@ import (
 const (
 	// recentCapacity is how many transactions a watcher may lag before it reads from Pebble.
 	recentCapacity = 8192
+	// maxRecentSpecBytes bounds the encoded size of the large specs that written commits keep in memory.
+	maxRecentSpecBytes = 16 << 20
 	// feedSegments is the number of parts in which the feed is discarded.
 	feedSegments = 8
 	// feedReadBytes ends one read of the feed from Pebble.
@@ -28,20 +30,23 @@ const (
 var ErrCursorExpired = errors.New("cursor has expired")
 
 // recentCommits holds the transactions with a sequence in (floor, last]:
-// all that are not yet written, and at least the last recentCapacity.
+// all that are not yet written, and the last recentCapacity within maxRecentSpecBytes.
 type recentCommits struct {
 	commits     []recentCommit
 	floor, last uint64
+	specBytes   int
 }
 
 type recentCommit struct {
 	lastSequence uint64
 	changes      []*ledger.Change
+	// specBytes is 0 until the commit is written.
+	specBytes int
 }
 
 func (r *recentCommits) add(changes []*ledger.Change) {
 	r.last = changes[len(changes)-1].Transaction.Sequence
-	r.commits = append(r.commits, recentCommit{r.last, changes})
+	r.commits = append(r.commits, recentCommit{lastSequence: r.last, changes: changes})
 }
 
 // findCommit returns the index of the first commit that has a transaction after the given sequence.
@@ -49,16 +54,39 @@ func (r *recentCommits) findCommit(after uint64) int {
 	return sort.Search(len(r.commits), func(index int) bool { return r.commits[index].lastSequence > after })
 }
 
-func (r *recentCommits) trim(writtenSequence uint64) {
-	if count := r.findCommit(min(writtenSequence, r.last-min(r.last, recentCapacity))); count > 0 {
-		r.floor = r.commits[count-1].lastSequence
-		r.commits = slices.Delete(r.commits, 0, count)
+// measureSpecs returns the size of the specs of each commit that has a large one, by its first sequence.
+func measureSpecs(commits []Commit) map[uint64]int {
+	sizes := map[uint64]int{}
+	for _, commit := range commits {
+		if !MayOmitSpecs(commit.Data) {
+			continue
+		}
+		for _, change := range commit.Changes {
+			for _, task := range change.Transaction.Tasks {
+				sizes[commit.Changes[0].Transaction.Sequence] += task.Spec.SizeVT()
+			}
+		}
 	}
+	return sizes
+}
+
+// trim takes the result of measureSpecs for the commits of the last write.
+func (r *recentCommits) trim(writtenSequence uint64, specSizes map[uint64]int) {
+	for sequence, byteCount := range specSizes {
+		r.commits[r.findCommit(sequence-1)].specBytes = byteCount
+		r.specBytes += byteCount
+	}
+	count, minCount := 0, r.findCommit(min(writtenSequence, r.last-min(r.last, recentCapacity)))
+	for ; count < minCount || r.specBytes > maxRecentSpecBytes; count++ {
+		r.floor = r.commits[count].lastSequence
+		r.specBytes -= r.commits[count].specBytes
+	}
+	r.commits = slices.Delete(r.commits, 0, count)
 }
 
 // ReadFeed returns consecutive transactions from sequence after+1, and none if
 // that one has not been appended. A reader has its own cursor, so a slow one
-// delays nothing; its cursor expires instead. A task may lack its spec until RestoreSpecs.
+// delays nothing; its cursor expires instead. A task may lack its spec until RestoreSpec.
 func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transaction, error) {
 	var transactions []*ledgerpb.Transaction
 	if commits, isRecent := s.listRecentCommits(after); isRecent {

@@ -34,8 +34,7 @@ func isPageFull(page Page, recordCount, rowCount, byteCount int) bool {
 
 // MatchTask reports whether filter selects task, which may be nil.
 func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
-	// A filter costs nothing on other tenants' tasks.
-	if task == nil || filter.Tenant != "" && filter.Tenant != task.Tenant {
+	if !MatchRecord(filter, task) {
 		return false
 	}
 	for name, expected := range filter.Labels {
@@ -43,10 +42,14 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 			return false
 		}
 	}
-	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
+	return (filter.Group == "" || filter.Group == task.Spec.GetPipeline().GetGroup()) && (!filter.HasInputs || len(task.Spec.GetInputs()) > 0)
+}
+
+// MatchRecord is MatchTask without the conditions on the spec.
+func MatchRecord(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
+	// A filter costs nothing on other tenants' tasks.
+	return task != nil && (filter.Tenant == "" || filter.Tenant == task.Tenant) && task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) && strings.Contains(task.RequestId, filter.RequestIdSubstring) &&
-		(filter.Group == "" || filter.Group == task.Spec.GetPipeline().GetGroup()) &&
-		(!filter.HasInputs || len(task.Spec.GetInputs()) > 0) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
 		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&

@@ -130,21 +130,17 @@ func (s *Store) restoreLiveSpecs(tasks []*ledgerpb.Task) error {
 	return nil
 }
 
-// RestoreSpecs completes the tasks of tenant, or all if it is empty, in a
-// transaction that ReadFeed returned. It returns the size of the specs that it read.
-func (s *Store) RestoreSpecs(transaction *ledgerpb.Transaction, tenant string) (byteCount int, err error) {
-	for _, task := range transaction.Tasks {
-		if task.Spec != nil || tenant != "" && task.Tenant != tenant {
-			continue
-		}
-		if restored, err := s.restoreSpec(task); err != nil {
-			return 0, err
-		} else if restored == nil {
-			return 0, fmt.Errorf("task %d of transaction %d is no longer retained: %w", task.Id, transaction.Sequence, ErrCursorExpired)
-		}
-		byteCount += task.Spec.SizeVT()
+// RestoreSpec completes a task that ReadFeed returned. It returns the size of the spec if it has read that.
+func (s *Store) RestoreSpec(task *ledgerpb.Task) (byteCount int, err error) {
+	if task.Spec != nil {
+		return 0, nil
 	}
-	return byteCount, nil
+	if restored, err := s.restoreSpec(task); err != nil {
+		return 0, err
+	} else if restored == nil {
+		return 0, fmt.Errorf("task %d is no longer retained: %w", task.Id, ErrCursorExpired)
+	}
+	return task.Spec.SizeVT(), nil
 }
 
 // computeRowCost returns for how many of a page's rows the decoding of a task's record counts.

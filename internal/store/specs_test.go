@@ -69,7 +69,7 @@ func expectFeedDeadlines(f *fixture, expected []int64) {
 	f.t.Helper()
 	for sequence := uint64(0); sequence < uint64(len(expected)); {
 		for _, transaction := range require.Value(f.ReadFeed(f.t.Context(), sequence)) {
-			require.Value(f.RestoreSpecs(transaction, ""))
+			require.Value(f.RestoreSpec(transaction.Tasks[0]))
 			if task := transaction.Tasks[0]; task.Spec.Deadline != expected[sequence] {
 				f.t.Errorf("revision %d of %d has deadline=%d, expected %d", task.Revision, len(expected), task.Spec.Deadline, expected[sequence])
 			}

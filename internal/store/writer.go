@@ -176,9 +176,10 @@ func (s *Store) writePending() error {
 	}
 	s.fullTenants.Store(new(s.writer.history.fullTenants))
 	s.written.set(s.writer.progress.Sequence)
+	specSizes := measureSpecs(commits)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recent.trim(s.writer.progress.Sequence)
+	s.recent.trim(s.writer.progress.Sequence, specSizes)
 	return nil
 }
 

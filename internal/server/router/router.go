@@ -90,13 +90,16 @@ func (r *Router) Query(ctx context.Context, shardID uint32, query *shardpb.Query
 // without gaps, until ctx ends or an error occurs. It also delivers a result
 // without transactions about once a second. An expired cursor is codes.OutOfRange.
 func (r *Router) Watch(ctx context.Context, shardID uint32, request *shardpb.WatchRequest, deliver func(*shardpb.WatchResult) error) error {
-	for after := request.After; ; {
-		poll := &shardpb.WatchRequest{After: after, Tasks: request.Tasks, Cells: request.Cells, Settings: request.Settings}
+	for after, taskOffset := request.After, request.TaskOffset; ; {
+		poll := &shardpb.WatchRequest{After: after, TaskOffset: taskOffset, Tasks: request.Tasks, Cells: request.Cells, Settings: request.Settings}
 		answer, err := r.routeCall(ctx, &shardpb.Call{Shard: shardID, Watch: poll})
 		if err != nil {
 			return err
 		}
 		after = answer.Watch.GetSequence()
+		if taskOffset != nil {
+			taskOffset = new(answer.Watch.GetTaskOffset())
+		}
 		if err := deliver(answer.Watch); err != nil {
 			return err
 		}
