@@ -211,6 +211,7 @@ func (c *cellPlan) revokeReservations(group []*preemptionCandidate) {
 
 // dropTasks takes the profile from running candidates until none that can lose it is in an overcommit.
 func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
+	group = slices.DeleteFunc(slices.Clone(group), func(candidate *preemptionCandidate) bool { return !candidate.canLoseProfile || candidate.isDropped })
 	for len(group) > 0 {
 		step, found := c.budget.FindOvercommit(c.now)
 		if !found {
@@ -220,19 +221,15 @@ func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 		getLossPerWatt := func(candidate *preemptionCandidate) int64 {
 			return c.estimateLoss(candidate) / min(excess, candidate.task.Spec.Power)
 		}
-		var victim *preemptionCandidate
-		for _, candidate := range group {
-			if candidate.canLoseProfile && !candidate.isDropped && c.isInOvercommit(candidate) && (victim == nil || cmp.Or(
-				cmp.Compare(candidate.rank, victim.rank), cmp.Compare(candidate.task.Spec.Priority, victim.task.Spec.Priority),
-				lifecycle.CompareBools(candidate.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
-				cmp.Compare(getLossPerWatt(candidate), getLossPerWatt(victim))) < 0) {
-				victim = candidate
-			}
+		victim := slices.MinFunc(group, func(a, b *preemptionCandidate) int {
+			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority),
+				lifecycle.CompareBools(a.task.Spec.ForbidSuspension, b.task.Spec.ForbidSuspension), cmp.Compare(getLossPerWatt(a), getLossPerWatt(b)))
+		})
+		// Each candidate walks the timeline once. A drop only lowers the load, so none enters an overcommit later.
+		if c.isInOvercommit(victim) {
+			c.dropCandidate(victim)
 		}
-		if victim == nil {
-			return
-		}
-		c.dropCandidate(victim)
+		group = slices.DeleteFunc(group, func(candidate *preemptionCandidate) bool { return candidate == victim })
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -39,4 +40,62 @@ func TestRejectionOfWideConsumersCostsAFractionOfTheirSubmission(t *testing.T) {
 	if rejectionTime > submissionTime/7 {
 		t.Error("expected at most a seventh")
 	}
+}
+
+// measureLateCut returns the CPU time of a cut that follows 1,000 steps of the forecast of one cell.
+func measureLateCut(t *testing.T, jobCount int64) time.Duration {
+	s := newTestShard(t, 1, 1)
+	var forecast []*pb.LimitStep
+	for index := range int64(1000) {
+		forecast = append(forecast, s.newStep((index+1)*minute, 2000-index%2*100))
+	}
+	s.publish("p0-c0", 2000, forecast...)
+	s.submitMany("job", int(jobCount), 1500/jobCount, 61_000*second, 62_000*second)
+	s.expectStatus(fmt.Sprint("job", jobCount-1), pb.Status_STATUS_STARTED)
+	cut := s.newPublication("p0-c0", 2000, append(forecast, s.newStep(60_500*second, 100))...)
+	return measureThreadTime(t, func() {
+		result := s.tryCommand(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{Publications: []*pb.Publication{cut}}}})
+		expectEqual(t, "refusal", result.Refusal, pb.Refusal_REFUSAL_NONE)
+	})
+}
+
+func TestTimeOfALateCutIsLinearInTheJobs(t *testing.T) {
+	smallTime, largeTime := max(measureLateCut(t, 25), measureLateCut(t, 25)), min(measureLateCut(t, 500), measureLateCut(t, 500))
+	if largeTime > 50*smallTime {
+		t.Errorf("the cut of 500 jobs took %v, expected at most 50 times the %v of 25 jobs", largeTime, smallTime)
+	}
+}
+
+// A shard plans the cuts of its cells one after another.
+func TestLateCutOfAThousandFullCellsTakesFiveSeconds(t *testing.T) {
+	var err error
+	if cellTime := measureLateCut(t, 500); 1000*cellTime > 5*time.Second {
+		err = fmt.Errorf("the cut of one cell takes %v", cellTime)
+	}
+	require.ExpectedFailure(t, "long-forecast-cut-of-many-cells", err)
+}
+
+func TestMemoryOfTaskInputsIsProportionalToTheQuota(t *testing.T) {
+	measureHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // A sync.Pool keeps its items for two collections.
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	s := newTestShard(t, 1, 1)
+	s.submit("a", 10, hour, 24*hour, dependingOn())
+	inputs := make([]*pb.Input, 10_000)
+	for index := range inputs {
+		inputs[index] = &pb.Input{Task: "a", Path: fmt.Sprint(index)}
+	}
+	startBytes := measureHeap()
+
+	s.submitMany("consumer", 60, 10, second, 24*hour, dependingOn(), func(spec *pb.Spec) { spec.Inputs = inputs })
+
+	var err error
+	if byteCount := (measureHeap() - startBytes) / s.planner.getTenant("default").countQuotaTasks(); byteCount > 4096 {
+		err = fmt.Errorf("each task of the quota takes %d bytes, expected at most 4096", byteCount)
+	}
+	require.ExpectedFailure(t, "task-inputs-memory", err)
 }
