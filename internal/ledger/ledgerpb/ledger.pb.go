@@ -2614,6 +2614,9 @@ type Object struct {
 	ReservedBytes int64 `protobuf:"varint,6,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// The time at which the object is deleted; 0 while its task is unfinished.
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// When the end of its task committed. The object is deleted before expires_at
+	// if a lowered retention has deleted that task. 0 before version 3 of the directory.
+	TaskFinishedAt int64 `protobuf:"varint,120,opt,name=task_finished_at,json=taskFinishedAt,proto3" json:"task_finished_at,omitempty"`
 	// An artifact cannot be deleted before this time, because a task may need it.
 	PinnedUntil int64 `protobuf:"varint,8,opt,name=pinned_until,json=pinnedUntil,proto3" json:"pinned_until,omitempty"`
 	// Hexadecimal SHA-256 digest of an artifact.
@@ -2708,6 +2711,13 @@ func (x *Object) GetReservedBytes() int64 {
 func (x *Object) GetExpiresAt() int64 {
 	if x != nil {
 		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Object) GetTaskFinishedAt() int64 {
+	if x != nil {
+		return x.TaskFinishedAt
 	}
 	return 0
 }
@@ -4432,7 +4442,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
-	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\x95\x04\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xbf\x04\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -4441,7 +4451,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x15.umbra.ledger.ReplicaR\breplicas\x12%\n" +
 	"\x0ereserved_bytes\x18\x06 \x01(\x03R\rreservedBytes\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\a \x01(\x03R\texpiresAt\x12!\n" +
+	"expires_at\x18\a \x01(\x03R\texpiresAt\x12(\n" +
+	"\x10task_finished_at\x18x \x01(\x03R\x0etaskFinishedAt\x12!\n" +
 	"\fpinned_until\x18\b \x01(\x03R\vpinnedUntil\x12\x16\n" +
 	"\x06digest\x18\t \x01(\tR\x06digest\x12\x1d\n" +
 	"\n" +

@@ -2181,6 +2181,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TaskFinishedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskFinishedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsDirectory {
 		i--
 		if m.IsDirectory {
@@ -4420,6 +4427,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.IsDirectory {
 		n += 3
+	}
+	if m.TaskFinishedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TaskFinishedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11024,6 +11034,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectory = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskFinishedAt", wireType)
+			}
+			m.TaskFinishedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TaskFinishedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -153,6 +153,9 @@ func (m *Manager) retireObject(now int64, object *ledgerpb.Object, task *ledgerp
 		return
 	}
 	object.ExpiresAt = now + m.getObjectRetention()
+	if m.committer.HasVersion3() {
+		object.TaskFinishedAt = now
+	}
 	if object.Content == nil {
 		object.ReservedBytes = 0
 		return

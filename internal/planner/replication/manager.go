@@ -71,7 +71,8 @@ func (m *Manager) Observe(change *ledger.Change) {
 	for _, object := range change.Objects {
 		m.observeObject(object.Old, object.New)
 	}
-	if copyCount, platformCount := m.state.CountRequiredCopies(); copyCount != m.requiredCopies || platformCount != m.requiredPlatforms {
+	isRetentionLowered := change.Policy.New != nil && getLongerRetention(change.Policy.New) < getLongerRetention(change.Policy.Old)
+	if copyCount, platformCount := m.state.CountRequiredCopies(); isRetentionLowered || copyCount != m.requiredCopies || platformCount != m.requiredPlatforms {
 		m.requiredCopies, m.requiredPlatforms = copyCount, platformCount
 		for cell := range m.state.Cells("") {
 			m.queueHolder(cell)

@@ -171,10 +171,19 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	}
 }
 
+// getLongerRetention returns for how long policy, which may be nil, keeps the record of a task with a result.
+func getLongerRetention(policy *ledgerpb.Policy) int64 {
+	return max(cmp.Or(policy.GetTaskRetention(), ledger.DefaultTaskRetention), cmp.Or(policy.GetObjectRetention(), DefaultObjectRetention))
+}
+
 // getExpiry returns when the object is deleted, or timeline.Forever.
 func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
 	if object.ExpiresAt == 0 || m.consumerCounts[object.Id] > 0 {
 		return timeline.Forever
+	}
+	if object.TaskFinishedAt != 0 {
+		// A result is reachable only through the record of its task.
+		return min(object.ExpiresAt, object.TaskFinishedAt+getLongerRetention(m.state.Policy()))
 	}
 	return max(object.ExpiresAt, m.getPinExpiry(object))
 }
