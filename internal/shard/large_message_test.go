@@ -80,4 +80,6 @@ func TestExpiredSpecEndsNoWatchOfOtherTasks(t *testing.T) {
 	if err := (&Replica{store: f.records}).scanFeed(t.Context(), request, result); err != nil || len(result.Transactions) == 0 {
 		t.Errorf("the watch got %d transactions and the error %v, expected those of its task", len(result.Transactions), err)
 	}
+	unfiltered := &shardpb.WatchRequest{Tasks: &storepb.TaskFilter{}}
+	require.ExpectedFailure(t, "watch-of-expired-large-spec", (&Replica{store: f.records}).scanFeed(t.Context(), unfiltered, &shardpb.WatchResult{}))
 }

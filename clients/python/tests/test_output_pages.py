@@ -1,0 +1,30 @@
+"""Tests of the pages of ListOutputs."""
+
+import unittest
+from typing import Any
+from unittest import mock
+
+import umbra
+from umbra._transport import Transport, UmbraError
+
+
+class OutputPageTest(unittest.TestCase):
+    def test_list_has_every_page(self) -> None:
+        pages = {
+            "": {"outputs": [{"name": "a"}, {"name": "b", "sizeBytes": "2"}], "hasMore": True},
+            "b": {"outputs": [{"name": "c", "sizeBytes": "3"}]},
+        }
+        with (
+            umbra.Client.from_config() as client,
+            mock.patch.object(Transport, "call", side_effect=lambda _, request, __: pages[request["afterName"]]),
+        ):
+            self.assertEqual(client.list_outputs("job"), {"a": 0, "b": 2, "c": 3})
+
+    def test_server_without_pages_returns_the_whole_list(self) -> None:
+        def answer_call(_method: str, request: dict[str, Any], _timeout: float) -> dict[str, Any]:
+            if "afterName" in request:
+                raise UmbraError(code="invalid_argument", message='unknown field "afterName"')
+            return {"outputs": [{"name": "a"}]}
+
+        with umbra.Client.from_config() as client, mock.patch.object(Transport, "call", side_effect=answer_call):
+            self.assertEqual(client.list_outputs("job"), {"a": 0})
