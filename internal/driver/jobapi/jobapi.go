@@ -19,6 +19,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/net/netutil"
 )
@@ -43,13 +44,31 @@ const (
 
 // These bound what a job can make its server allocate.
 const (
-	maxConnectionCount = 32
+	maxConnectionCount = 64
+	// Only maxPersistentCount connections stay open after a response, so that idle ones cannot block the others.
+	maxPersistentCount = 32
 	maxHeaderBytes     = 8 << 10
 )
 
 // Serve runs server on a job's socket, until it is shut down.
 func Serve(server *http.Server, listener net.Listener) {
 	server.MaxHeaderBytes = maxHeaderBytes
+	var connectionCount atomic.Int64
+	server.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			connectionCount.Add(1)
+		case http.StateClosed:
+			connectionCount.Add(-1)
+		}
+	}
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if connectionCount.Load() > maxPersistentCount {
+			response.Header().Set("Connection", "close")
+		}
+		handler.ServeHTTP(response, request)
+	})
 	_ = server.Serve(netutil.LimitListener(listener, maxConnectionCount))
 }
 
