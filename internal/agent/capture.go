@@ -35,6 +35,8 @@ type versionPlan struct {
 	workDone      int64
 	// addedOutputs extends the outputs of the last version.
 	addedOutputs []*umbrav1.Output
+	// isSuccess adds the empty directories of the declared outputs.
+	isSuccess bool
 }
 
 // planVersion chooses the instant that a capture of the paused instance stores: the present one, or else its resume point.
@@ -46,6 +48,7 @@ func (w *workspace) planVersion(operation *core.Operation, hasFailed bool) versi
 	present := versionPlan{workDone: operation.WorkDone, addedOutputs: w.stagedOutputs}
 	switch {
 	case operation.Purpose == core.PurposeResult && !hasFailed:
+		present.isSuccess = true
 		return present
 	case hasFailed && (!isCooperating || w.resumePoint == checkpoint.Version{}):
 		return versionPlan{}
@@ -102,7 +105,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	if isPrecopy {
 		resume()
 	} else {
-		request.AppendOnly = w.capturedOutputs
+		request.AppendOnly, request.KeepsEmptyDirectories = w.capturedOutputs, plan.isSuccess
 		for _, output := range plan.addedOutputs {
 			request.AddedPaths = append(request.AddedPaths, output.Name)
 		}

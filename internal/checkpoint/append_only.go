@@ -61,12 +61,12 @@ func (d *AppendOnlyDirectory) indexFiles(m *manifest) map[string]fileContent {
 }
 
 // selectEntries leaves t only those entries of the directory that are, or contain, a file of the last version or of addedPaths.
-func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedPaths []string) {
+func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedPaths []string, keepsDirectories bool) {
 	addedPaths = slices.Sorted(slices.Values(addedPaths))
 	isSelected := map[*entry]bool{}
 	for _, e := range slices.Backward(t.entries) {
 		path, isBelow := d.getRelativePath(&e.entry)
-		if _, isAdded := slices.BinarySearch(addedPaths, path); !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] {
+		if _, isAdded := slices.BinarySearch(addedPaths, path); !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] || keepsDirectories && e.kind == kindDirectory {
 			isSelected[&e.entry], isSelected[e.parent] = true, true
 		}
 	}

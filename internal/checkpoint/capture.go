@@ -23,6 +23,8 @@ type CaptureRequest struct {
 	// AppendOnly, if set, restricts a directory of Result to its earlier files and AddedPaths, which are relative to it. A successful capture adds them to it.
 	AppendOnly *AppendOnlyDirectory
 	AddedPaths []string
+	// KeepsEmptyDirectories exempts directories from that restriction.
+	KeepsEmptyDirectories bool
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
 	Metadata               []byte
@@ -87,7 +89,7 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 			return Snapshot{}, err
 		}
 		if tree.kind == ResultTree && request.AppendOnly != nil {
-			request.AppendOnly.selectEntries(tree, request.AddedPaths)
+			request.AppendOnly.selectEntries(tree, request.AddedPaths, request.KeepsEmptyDirectories)
 		}
 		trees, totalBytes = append(trees, tree), totalBytes+tree.dataBytes
 	}

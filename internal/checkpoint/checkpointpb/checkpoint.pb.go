@@ -833,6 +833,8 @@ type Query struct {
 	IncludeSha256 bool `protobuf:"varint,3,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
 	// Precede each data frame with its checksum. An older holder ignores it.
 	IncludeFrameChecksums bool `protobuf:"varint,4,opt,name=include_frame_checksums,json=includeFrameChecksums,proto3" json:"include_frame_checksums,omitempty"`
+	// List empty directories in place of files. An older holder ignores it.
+	ListsEmptyDirectories bool `protobuf:"varint,5,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -895,12 +897,20 @@ func (x *Query) GetIncludeFrameChecksums() bool {
 	return false
 }
 
+func (x *Query) GetListsEmptyDirectories() bool {
+	if x != nil {
+		return x.ListsEmptyDirectories
+	}
+	return false
+}
+
 // FileList is the payload of a listing's data frames.
 type FileList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*Entry               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Files            []*Entry               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	EmptyDirectories [][]byte               `protobuf:"bytes,2,rep,name=empty_directories,json=emptyDirectories,proto3" json:"empty_directories,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FileList) Reset() {
@@ -936,6 +946,13 @@ func (*FileList) Descriptor() ([]byte, []int) {
 func (x *FileList) GetFiles() []*Entry {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *FileList) GetEmptyDirectories() [][]byte {
+	if x != nil {
+		return x.EmptyDirectories
 	}
 	return nil
 }
@@ -1320,14 +1337,16 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
 	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
-	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\x92\x01\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\xca\x01\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12%\n" +
 	"\x0einclude_sha256\x18\x03 \x01(\bR\rincludeSha256\x126\n" +
-	"\x17include_frame_checksums\x18\x04 \x01(\bR\x15includeFrameChecksums\"9\n" +
+	"\x17include_frame_checksums\x18\x04 \x01(\bR\x15includeFrameChecksums\x126\n" +
+	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectories\"f\n" +
 	"\bFileList\x12-\n" +
-	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\"\xe0\x01\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xe0\x01\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +

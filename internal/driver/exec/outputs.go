@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,11 +32,15 @@ const (
 	maxUncommittedCount = 10_000
 	// The outputs of a task may total its state_bytes, or minOutputQuota if larger.
 	minOutputQuota = 1 << 30
+	// Each directory after the first freeDirectoryCount counts as directoryBytes of that quota.
+	freeDirectoryCount = 1000
+	directoryBytes     = 4 << 10
 )
 
 var (
-	errInvalidName = errors.New("invalid output name")
-	errOutputLimit = errors.New("output limit exceeded")
+	errInvalidName      = errors.New("invalid output name")
+	errOutputLimit      = errors.New("output limit exceeded")
+	errFileAndDirectory = fmt.Errorf("%w: a name cannot be both a file and a directory", errInvalidName)
 )
 
 // outputSet is the outputs directory of a job. An output is spooled to the scratch directory, and is staged
@@ -46,10 +51,11 @@ type outputSet struct {
 	quotaBytes     int64
 	spooledBytes   atomic.Int64
 
-	mutex      sync.Mutex
-	totalBytes int64
-	totalCount int
-	staged     []*umbrav1.Output // not yet taken by Pause
+	mutex          sync.Mutex
+	totalBytes     int64
+	totalCount     int
+	directoryCount int64
+	staged         []*umbrav1.Output // not yet taken by Pause
 }
 
 func computeOutputQuota(stateBytes int64) int64 { return max(stateBytes, minOutputQuota) }
@@ -62,10 +68,12 @@ func openOutputSet(job driver.Job, stateBytes int64) (*outputSet, error) {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return nil, err
 	}
-	err := filepath.Walk(s.directory, func(_ string, info fs.FileInfo, err error) error {
+	err := filepath.Walk(s.directory, func(name string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() {
 			s.totalBytes += info.Size()
 			s.totalCount++
+		} else if err == nil && name != s.directory {
+			s.directoryCount++
 		}
 		return err
 	})
@@ -114,26 +122,58 @@ func (s *outputSet) addFile(spoolPath string, output *umbrav1.Output) error {
 		return fs.ErrExist
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
-	case s.totalBytes+output.SizeBytes > s.quotaBytes:
-		return fmt.Errorf("%w: more than %d bytes in all", errOutputLimit, s.quotaBytes)
 	case s.totalCount >= maxOutputCount:
 		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
 	case len(s.staged) >= maxUncommittedCount:
 		return fmt.Errorf("%w: more than %d outputs in one checkpoint", errOutputLimit, maxUncommittedCount)
 	}
-	err := os.MkdirAll(filepath.Dir(target), 0o700)
-	if err == nil {
-		err = os.Rename(spoolPath, target)
-	}
-	if err != nil {
-		for name := path.Dir(output.Name); name != "."; name = path.Dir(name) {
-			os.Remove(filepath.Join(s.directory, name)) // An empty directory would take the name of a later output.
-		}
+	if err := s.createInDirectory(path.Dir(output.Name), output.SizeBytes, func() error { return os.Rename(spoolPath, target) }); err != nil {
 		return err
 	}
 	s.staged = append(s.staged, output)
 	s.totalCount++
-	s.totalBytes += output.SizeBytes
+	return nil
+}
+
+func (s *outputSet) addEmptyDirectory(name string) error {
+	if err := validateOutputName(name); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.createInDirectory(name, 0, func() error { return nil })
+	if errors.Is(err, syscall.ENOTDIR) {
+		return fmt.Errorf("output %q: %w", name, errFileAndDirectory)
+	}
+	return err
+}
+
+// createInDirectory creates the named directory with its parents, and calls create. It charges the
+// new directories and sizeBytes to the quota. The caller holds the mutex.
+func (s *outputSet) createInDirectory(name string, sizeBytes int64, create func() error) error {
+	directory := filepath.Join(s.directory, name)
+	var missing []string
+	for parent := directory; parent != s.directory; parent = filepath.Dir(parent) {
+		if _, err := os.Lstat(parent); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		missing = append(missing, parent)
+	}
+	directoryCount := s.directoryCount + int64(len(missing))
+	if s.totalBytes+sizeBytes+max(0, directoryCount-freeDirectoryCount)*directoryBytes > s.quotaBytes {
+		return fmt.Errorf("%w: more than %d bytes in all, with %d directories", errOutputLimit, s.quotaBytes, directoryCount)
+	}
+	err := os.MkdirAll(directory, 0o700)
+	if err == nil {
+		err = create()
+	}
+	if err != nil {
+		for _, created := range missing {
+			os.Remove(created) // An empty directory would take the name of a later output.
+		}
+		return err
+	}
+	s.directoryCount, s.totalBytes = directoryCount, s.totalBytes+sizeBytes
 	return nil
 }
 
@@ -173,7 +213,7 @@ func (s *outputSet) compareWithExisting(output *umbrav1.Output) error {
 	}
 	switch {
 	case errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR):
-		return fmt.Errorf("%w: a name cannot be both a file and a directory", errInvalidName)
+		return errFileAndDirectory
 	case err == nil && digest != output.Digest:
 		return jobapi.ErrOutputConflict
 	}
@@ -188,8 +228,8 @@ func (s *outputSet) takeStaged() []*umbrav1.Output {
 	return staged
 }
 
-// stageDeclared stages and returns the files at or below paths of the state directory. A
-// symlink counts as its target if that is a file inside the directory. It
+// stageDeclared stages and returns the files at or below paths of the state directory, and creates their
+// empty directories. A symlink counts as its target if that is inside the directory. It
 // skips what it cannot read, and returns the first such error.
 func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, paths []string) (outputs []*umbrav1.Output, _ error) {
 	root, err := os.OpenRoot(stateDirectory)
@@ -199,33 +239,59 @@ func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, pa
 	defer root.Close()
 	var firstSkipped error
 	isVisited := map[string]bool{}
-	visit := func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !isVisited[name] {
-			isVisited[name] = true
+	visit := func(name string, info fs.FileInfo, err error) error {
+		switch {
+		case err != nil, isVisited[name], name == ".":
+		case info.IsDir():
+			err = s.addEmptyDirectory(name)
+		default:
 			var output *umbrav1.Output
-			if output, err = s.stageFile(ctx, stateView{root}, name); err == nil {
+			if output, err = s.stageFile(ctx, stateView{root}, name, info); err == nil {
 				outputs = append(outputs, output)
 			}
 		}
+		isVisited[name] = true
 		if driver.IsExhaustion(err) || errors.Is(err, errOutputLimit) || ctx.Err() != nil {
 			return cmp.Or(err, context.Cause(ctx))
 		}
-		firstSkipped = cmp.Or(firstSkipped, err)
+		if firstSkipped = cmp.Or(firstSkipped, err); len(isVisited) > maxOutputCount { // Symlinks can multiply one error without bound.
+			return firstSkipped
+		}
 		return nil
 	}
 	for _, declared := range paths {
-		if err := fs.WalkDir(stateView{root}, path.Clean(declared), visit); err != nil {
+		if err := walkLeaves(stateView{root}, path.Clean(declared), nil, visit); err != nil {
 			return outputs, err
 		}
 	}
 	return outputs, firstSkipped
 }
 
-func (s *outputSet) stageFile(ctx context.Context, state stateView, name string) (*umbrav1.Output, error) {
+// walkLeaves calls visit for each file, empty directory and error at or below name, until visit
+// returns an error. It follows symlinks, so it needs the directories above name to detect a cycle.
+func walkLeaves(state stateView, name string, ancestors []fs.FileInfo, visit func(string, fs.FileInfo, error) error) error {
 	info, err := state.Stat(name)
-	if err != nil {
-		return nil, err
+	switch {
+	case err != nil || !info.IsDir():
+		return visit(name, info, err)
+	case len(name) > maxOutputNameBytes:
+		return visit(name, info, validateOutputName(name))
+	case slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }):
+		return visit(name, info, fmt.Errorf("%q leads to a directory that contains it", name))
 	}
+	children, err := fs.ReadDir(state, name)
+	if err != nil || len(children) == 0 {
+		return visit(name, info, err)
+	}
+	for _, child := range children {
+		if err := walkLeaves(state, path.Join(name, child.Name()), append(ancestors, info), visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *outputSet) stageFile(ctx context.Context, state stateView, name string, info fs.FileInfo) (*umbrav1.Output, error) {
 	if !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%q is not a regular file", name)
 	}
