@@ -100,8 +100,9 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": sandbox.WorkingDirectory, "LANG": "C.UTF-8",
 	}
 	var rootDirectory string
+	commandPath := path.Dir(sandbox.ExecutablePath)
 	if job.Image != nil {
-		rootDirectory = job.Image.RootDirectory
+		rootDirectory, commandPath = job.Image.RootDirectory, sandbox.LauncherDirectory+":"+commandPath
 		for _, variable := range job.Image.Environment {
 			name, value, _ := strings.Cut(variable, "=")
 			variables[name] = value
@@ -110,7 +111,7 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 	maps.Copy(variables, spec.Exec.Env)
 	maps.Copy(variables, spec.Exec.Secrets)
 	maps.Copy(variables, map[string]string{
-		"PATH":                        path.Dir(sandbox.ExecutablePath) + ":" + variables["PATH"],
+		"PATH":                        commandPath + ":" + variables["PATH"],
 		jobapi.StateDirectoryVariable: sandbox.WorkingDirectory,
 		jobapi.InputDirectoryVariable: sandboxInputDirectory,
 		jobapi.SocketVariable:         sandbox.SocketPath,

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,8 +38,8 @@ type guestExit struct {
 func buildGuestCommand(spec Spec) ([]string, error) {
 	config, err := json.Marshal(guestSetup{spec.Engine.MaxBodyBytes})
 	var loader []string
-	if spec.Engine.Loader != "" {
-		loader = []string{path.Join(libraryDirectory, path.Base(spec.Engine.Loader)), "--library-path", libraryDirectory}
+	if spec.Loader != "" {
+		loader = []string{getLoaderPath(spec), "--library-path", libraryDirectory}
 	}
 	return slices.Concat(loader, []string{ExecutablePath, guestName, string(config)}, spec.Command), err
 }

@@ -19,8 +19,10 @@ const (
 // memoryMeter measures what a job holds of the host's memory, apart from the page cache.
 type memoryMeter struct {
 	limitBytes int64
-	measuredAt time.Time
-	peakBytes  atomic.Int64
+	// sharesNetwork is set if the sockets of the network namespace include the host's.
+	sharesNetwork bool
+	measuredAt    time.Time
+	peakBytes     atomic.Int64
 }
 
 // measureBytes returns the job's memory, or a cheaper overestimate if that is within limitBytes.
@@ -33,9 +35,10 @@ func (m *memoryMeter) measureBytes() int64 {
 	for _, p := range processes {
 		privateBytes += sumFields(p.findLiveDirectory()+"/status", "RssAnon", "VmSwap", "VmPTE", "HugetlbPages") << 10
 	}
+	includesQueued := !m.sharesNetwork && slices.ContainsFunc(openFiles, func(file *openFile) bool { return file.hasType(unix.S_IFSOCK) && hasQueuedFiles(file) })
 	// A measurement delays the release of a socket that the job closes meanwhile, so it is made only if it can matter.
-	if byteCount+privateBytes+int64(len(openFiles))*largeBufferBytes > m.limitBytes {
-		byteCount += measureBuffers(openFiles)
+	if includesQueued || byteCount+privateBytes+int64(len(openFiles))*largeBufferBytes > m.limitBytes {
+		byteCount += measureBuffers(openFiles, includesQueued)
 	}
 	// Resident sizes count a page once for each process that has inherited it, and proportional sizes once.
 	if estimate := byteCount + privateBytes; len(processes) > 1 {
@@ -98,8 +101,11 @@ func listBufferedFiles(processes []process) (files []*openFile) {
 
 // measureBuffers returns the data in pipes and sockets. The kernel charges the data of a
 // Unix socket to its sender, which may be closed, so the readable bytes are a second lower bound.
-func measureBuffers(files []*openFile) int64 {
+func measureBuffers(files []*openFile, includesQueued bool) int64 {
 	var readableBytes, chargedBytes int64
+	if includesQueued {
+		readableBytes, chargedBytes = measureQueuedSockets(files)
+	}
 	for _, file := range files {
 		descriptor, err := duplicateDescriptor(file)
 		if err != nil {

@@ -22,7 +22,7 @@ const (
 	// With an engine, SocketPath links to guestSocketPath, whose requests pass through mailboxDirectory.
 	guestSocketPath  = "/dev/job.sock"
 	mailboxDirectory = "/umbra/mailbox"
-	// libraryDirectory is the directory of Engine.Loader.
+	// libraryDirectory is the directory of Spec.Loader.
 	libraryDirectory = "/umbra/lib"
 )
 
@@ -70,6 +70,8 @@ type Spec struct {
 	AllowNetwork bool
 	// Executable is mounted at ExecutablePath. It defaults to the caller's.
 	Executable string
+	// Start sets Loader to the host's dynamic loader if the executable needs it, since RootDirectory may lack one.
+	Loader string
 	// Engine, if set, runs the command under gVisor, which can save its processes.
 	Engine *Engine
 	// GetLeaseExpiry returns the time at which the supervisor suspends the job by itself:
@@ -91,8 +93,6 @@ type Engine struct {
 	MailboxDirectory string
 	Notifications    *os.File `json:"-"`
 	MaxBodyBytes     int64
-	// Start sets Loader to the host's dynamic loader if the executable needs it, since Spec.RootDirectory may lack one.
-	Loader string
 }
 
 // setup is Spec with what the supervisor cannot determine by itself.

@@ -78,9 +78,9 @@ func listRootEntries(spec Spec) (map[string]rootEntry, error) {
 		if engine.ImageDirectory != "" {
 			entries[gvisor.ImagePath] = rootEntry{source: engine.ImageDirectory, isWritable: true}
 		}
-		if engine.Loader != "" {
-			entries[libraryDirectory] = rootEntry{source: filepath.Dir(engine.Loader), isSystem: true}
-		}
+	}
+	if spec.Loader != "" {
+		entries[libraryDirectory] = rootEntry{source: filepath.Dir(spec.Loader), isSystem: true}
 	}
 	if spec.RootDirectory == "" {
 		return entries, nil
@@ -117,6 +117,7 @@ func populateRoot(spec Spec) error {
 	return errors.Join(
 		os.Mkdir("dev", 0o755),
 		os.Mkdir("umbra", 0o755),
+		createLauncher(spec),
 		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
 		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
 		mountScratchDirectories(temporaryBytes),

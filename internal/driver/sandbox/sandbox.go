@@ -48,8 +48,8 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		return nil, err
 	}
 	spec.Executable = cmp.Or(spec.Executable, executable)
-	if spec.Engine != nil && spec.RootDirectory != "" {
-		spec.Engine.Loader = findLoader()
+	if spec.RootDirectory != "" {
+		spec.Loader = findLoader()
 	}
 	control, remoteControl, err := createControlSocket()
 	if err != nil {

@@ -39,6 +39,7 @@ const (
 // Any binary that can start a sandbox must also be able to supervise one, so the
 // switch is here and not in main.
 func init() {
+	removeLauncherArgument()
 	if os.Args[0] == supervisorName && os.Getpid() == 1 {
 		runSupervisor()
 		os.Exit(0)
@@ -291,7 +292,7 @@ func findCommand(name string, environment []string) (string, error) {
 }
 
 func (s *supervisor) startCommand() error {
-	s.hostKillCount, s.memory.limitBytes = countHostKills(), s.setup.MemoryBytes
+	s.hostKillCount, s.memory.limitBytes, s.memory.sharesNetwork = countHostKills(), s.setup.MemoryBytes, s.setup.AllowNetwork
 	s.storage.measureBytes() // The next measurement counts the job's growth from this one.
 	// The filter and the scheduling policy belong to the thread that forks, which therefore is not the freezer's.
 	forked := make(chan error)
