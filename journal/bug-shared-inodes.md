@@ -9,6 +9,7 @@
 | A path of 4,070 bytes restarted the task on cell after cell. | The links were made by host paths, which exceeded `PATH_MAX`. | The same mount. |
 | A script that locks itself succeeded without working, and one tenant could block another's lock in `/usr`. | A lock belongs to an inode. | Each sandbox without an engine sees the cache and the system directories through an overlay of its own. |
 
+The mount points are in the cache too. While they were on the cell's disk, an independent test of the fix showed that `find -xdev` omitted every input.
 A private copy of each input would also work, but costs its size in time and storage for every job.
 
 **Cost.** One mount for each input, and about four overlays for each job. The sandbox now needs overlayfs.

@@ -10,4 +10,7 @@
 | 80,000 directories that no entry names | Only headers were charged. | Each created parent counts as an entry. |
 | An unpacked input beside another tenant's reservation | Only the archive's size was reserved. | Unpacked bytes are [charged to the cell](input-cache.md). |
 
-**Tests.** In `agent/inputs`: `TestArchiveBeyondALimitIsRefused`, `TestDamagedOrAmbiguousImageIsRefused`, `TestValidImageIsFoundAndVerified` and `TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed`.
+At first all unpacked bytes needed unreserved storage. An independent test of the fix showed that an array whose reservations fill a cell then never starts.
+The size that each user of the entry has reserved for the archive now counts first.
+
+**Tests.** In `agent/inputs`: `TestJobsOfOneArchiveUnpackItInTheirOwnReservations`, `TestArchiveBeyondALimitIsRefused`, `TestDamagedOrAmbiguousImageIsRefused`, `TestValidImageIsFoundAndVerified` and `TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed`.

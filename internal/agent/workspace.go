@@ -69,7 +69,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	w := &workspace{cell: c, taskID: taskID, directory: directory, initialShortageCount: c.shortageCount.Load()}
 	w.job = locateDirectories(directory)
 	w.job.Host = w
-	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c}, w.job.InputDirectory)
+	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c})
 	w.state, w.result = checkpoint.NewSource(w.job.StateDirectory), checkpoint.NewSource(w.job.ResultDirectory)
 	w.restorers = [...]*checkpoint.Restorer{
 		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.StateTree, w.job.StateDirectory),
@@ -83,7 +83,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 func locateDirectories(directory string) driver.Job {
 	return driver.Job{
 		StateDirectory: filepath.Join(directory, "state"), ResultDirectory: filepath.Join(directory, "result"),
-		InputDirectory: filepath.Join(directory, "inputs"), ScratchDirectory: filepath.Join(directory, "scratch"),
+		ScratchDirectory: filepath.Join(directory, "scratch"),
 	}
 }
 

@@ -125,28 +125,32 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 	return append([]*ledgerpb.LimitStep{present}, forecast...)
 }
 
-// capContradictedSteps returns the steps after forecast[0], which has begun. A resource whose present limit is
-// below that step stays at most at that limit until the forecast rises, and for at least limitPromiseTime.
-func capContradictedSteps(present *ledgerpb.LimitStep, forecast []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
+// capContradictedSteps returns the steps after forecast[0], which has begun. A resource whose present limit is below
+// that step stays at most at that limit until the forecast rises. If the step has only just begun, as in a ramp, the
+// limit holds for at least limitPromiseTime, because the next rise would lift it between any two publications.
+func capContradictedSteps(present *ledgerpb.LimitStep, forecast []*ledgerpb.LimitStep) (steps []*ledgerpb.LimitStep) {
 	isPowerCut, isHeatCut := present.Power < forecast[0].Power, present.Heat < forecast[0].Heat
-	promiseEnd := present.Start + limitPromiseTime
-	if index := findLimitIndex(forecast, promiseEnd); (isPowerCut || isHeatCut) && index > 0 && forecast[index].Start < promiseEnd {
-		// An earlier rise takes effect with this step.
-		forecast = slices.Insert(slices.Clone(forecast), index+1, &ledgerpb.LimitStep{Start: promiseEnd, Power: forecast[index].Power, Heat: forecast[index].Heat})
+	if !isPowerCut && !isHeatCut {
+		return forecast[1:]
 	}
-	steps := slices.Clone(forecast[1:])
+	heldUntil := present.Start
+	if forecast[0].Start > present.Start-limitPromiseTime {
+		heldUntil += limitPromiseTime
+	}
+	if index := findLimitIndex(forecast, heldUntil); index > 0 && forecast[index].Start < heldUntil {
+		forecast = slices.Insert(slices.Clone(forecast), index+1, &ledgerpb.LimitStep{Start: heldUntil, Power: forecast[index].Power, Heat: forecast[index].Heat})
+	}
 	var hasPowerRisen, hasHeatRisen bool
-	for index := 0; index < len(steps) && (isPowerCut || isHeatCut); index++ {
-		previous, step := forecast[index], proto.CloneOf(steps[index])
-		isImminent := step.Start < promiseEnd
+	for index, previous := range forecast[:len(forecast)-1] {
+		step := proto.CloneOf(forecast[index+1])
 		hasPowerRisen, hasHeatRisen = hasPowerRisen || step.Power > previous.Power, hasHeatRisen || step.Heat > previous.Heat
-		if isPowerCut = isPowerCut && (isImminent || !hasPowerRisen); isPowerCut {
+		if isPowerCut && (!hasPowerRisen || step.Start < heldUntil) {
 			step.Power = min(step.Power, present.Power)
 		}
-		if isHeatCut = isHeatCut && (isImminent || !hasHeatRisen); isHeatCut {
+		if isHeatCut && (!hasHeatRisen || step.Start < heldUntil) {
 			step.Heat = min(step.Heat, present.Heat)
 		}
-		steps[index] = step
+		steps = append(steps, step)
 	}
 	return steps
 }

@@ -73,9 +73,16 @@ func TestElectionsDoNotPostponeStalenessForever(t *testing.T) {
 
 func TestLowObservationOnlyPostponesAnImminentRise(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.publish("p0-c0", 1299, s.newStep(-hour, 1300), s.newStep(2*second, 2000), s.newStep(hour, 1300))
+	s.publish("p0-c0", 1299, s.newStep(-second, 1300), s.newStep(2*second, 2000), s.newStep(hour, 1300))
 
 	budget := &s.state.Cell("p0-c0").Timeline
 	expectEqual(t, "limits before and at limitPromiseTime",
 		[2]int64{budget.At(s.now + limitPromiseTime - 1).Limit.Power, budget.At(s.now + limitPromiseTime).Limit.Power}, [2]int64{1099 * watt, 1800 * watt})
+}
+
+func TestLowReadingDoesNotDropAnImminentRise(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 1299, s.newStep(-hour, 1300), s.newStep(second, 2000))
+
+	expectEqual(t, "limit at the rise", s.state.Cell("p0-c0").Timeline.At(s.now+second).Limit.Power, 1800*watt)
 }

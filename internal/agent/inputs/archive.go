@@ -4,13 +4,11 @@ import (
 	"archive/tar"
 	"bufio"
 	"cmp"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path"
 	"slices"
@@ -50,25 +48,14 @@ func computeUnpackedLimit(archiveBytes int64) int64 {
 	return maxExpansion*archiveBytes + minUnpackedBytes
 }
 
-// openArchive returns the tar stream of a file, which may be compressed with gzip.
-func openArchive(archivePath string) (io.ReadCloser, error) {
-	file, err := os.Open(archivePath)
-	if err != nil {
-		return nil, err
-	}
-	decompressed, err := gzip.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
-	if err != nil {
-		return file, nil
-	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{decompressed, file}, nil
-}
-
 // unpackArchive extracts a tar file into a new directory.
 func unpackArchive(ctx context.Context, archivePath, directory string, limit unpackLimit) error {
-	archive, err := openArchive(archivePath)
+	file, err := os.Open(archivePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	archive, err := decompressStream(file)
 	if err != nil {
 		return err
 	}
@@ -111,7 +98,9 @@ func (x *extractor) readEntries(ctx context.Context, stream io.Reader, apply fun
 			if x.requiresEndMarker && limited.isExhausted {
 				return fmt.Errorf("the tar archive is truncated after %d entries", entryNumber-1)
 			}
-			return verifyRemainder(limited)
+			// Checksums are compared at the end of the stream.
+			_, err = io.Copy(io.Discard, limited)
+			return err
 		} else if err != nil {
 			return fmt.Errorf("read entry %d of the tar archive: %w", entryNumber, err)
 		}
@@ -130,14 +119,6 @@ func (x *extractor) readEntries(ctx context.Context, stream io.Reader, apply fun
 		}
 	}
 	return context.Cause(ctx)
-}
-
-// verifyRemainder reads past the end of the archive, where a decompressor compares its checksum. Padding may follow that.
-func verifyRemainder(stream io.Reader) error {
-	if _, err := io.Copy(io.Discard, stream); !errors.Is(err, gzip.ErrHeader) {
-		return err
-	}
-	return nil
 }
 
 // limitedStream bounds what no entry is charged for: extended headers, and the bytes after an archive's end.
@@ -202,7 +183,7 @@ func (x *extractor) createEntry(header *tar.Header, content io.Reader) error {
 			return fs.ErrExist
 		}
 		return createDirectories(x.root, header.Name)
-	case tar.TypeReg, tar.TypeGNUSparse:
+	case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
 		return extractFile(x.root, header, content)
 	case tar.TypeSymlink:
 		return x.root.Symlink(header.Linkname, header.Name)
@@ -211,6 +192,8 @@ func (x *extractor) createEntry(header *tar.Header, content io.Reader) error {
 		if target := cleanEntryName(header.Linkname); target != header.Name {
 			return x.root.Link(target, header.Name)
 		}
+	case tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
+		return x.root.RemoveAll(header.Name)
 	}
 	return nil
 }

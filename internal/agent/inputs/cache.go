@@ -49,7 +49,7 @@ type Cache struct {
 	isTrimScheduled bool
 	// unreservedBytes is the last value of budget.GetUnreservedBytes.
 	unreservedBytes int64
-	// unpackedBytes is the sum of byteCount over the unpacked entries in use.
+	// unpackedBytes is what the unpacked entries in use take beyond the reservations of their users.
 	unpackedBytes int64
 }
 
@@ -65,6 +65,8 @@ type entry struct {
 	byteCount  int64
 	isComplete bool
 	isUnpacked bool
+	// archiveBytes is what each user of an unpacked entry has reserved for it, and chargedBytes its part of unpackedBytes.
+	archiveBytes, chargedBytes int64
 	// filled is not nil during an attempt to fill the entry, whose end closes it.
 	filled chan struct{}
 	// dependsOnPeer is set while that attempt waits for another cell's cache.
@@ -150,14 +152,27 @@ func (e *entry) awaitFill(ctx context.Context) error {
 // updateUse sets the entry's userCount and byteCount. It requires the cache's mutex.
 func (e *entry) updateUse(userCount int, byteCount int64) {
 	if e.isUnpacked {
-		e.cache.unpackedBytes += int64(min(userCount, 1))*byteCount - int64(min(e.userCount, 1))*e.byteCount
+		chargedBytes := e.computeCharge(userCount, byteCount)
+		e.cache.unpackedBytes += chargedBytes - e.chargedBytes
+		e.chargedBytes = chargedBytes
 		e.cache.scheduleTrim()
 	}
 	e.userCount, e.byteCount = userCount, byteCount
 }
 
+// computeCharge returns the part of byteCount that the reservations of userCount users do not cover.
+func (e *entry) computeCharge(userCount int, byteCount int64) int64 {
+	if userCount == 0 {
+		return 0
+	}
+	if e.filled != nil {
+		userCount-- // One reservation holds the archive.
+	}
+	return max(0, byteCount-int64(userCount)*e.archiveBytes)
+}
+
 // beginUnpacking empties an entry that is being filled. Its content must then be paid for with chargeBytes.
-func (e *entry) beginUnpacking() error {
+func (e *entry) beginUnpacking(archiveBytes int64) error {
 	c := e.cache
 	unreservedBytes := c.budget.GetUnreservedBytes()
 	err := filetree.Remove(e.directory)
@@ -165,16 +180,16 @@ func (e *entry) beginUnpacking() error {
 	defer c.mutex.Unlock()
 	c.unreservedBytes = unreservedBytes
 	e.updateUse(e.userCount, 0)
-	e.isUnpacked = true
+	e.isUnpacked, e.archiveBytes = true, archiveBytes
 	return err
 }
 
-// chargeBytes takes byteCount of the unreserved storage for the entry, or returns ENOSPC.
+// chargeBytes takes byteCount more of the storage for the entry, or returns ENOSPC.
 func (e *entry) chargeBytes(byteCount int64) error {
 	c := e.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unpackedBytes+byteCount > c.unreservedBytes {
+	if addedBytes := e.computeCharge(e.userCount, e.byteCount+byteCount) - e.chargedBytes; addedBytes > 0 && c.unpackedBytes+addedBytes > c.unreservedBytes {
 		return fmt.Errorf("unpacked inputs need more than the %d bytes of the cell's storage that are not reserved: %w", c.unreservedBytes, syscall.ENOSPC)
 	}
 	e.updateUse(e.userCount, e.byteCount+byteCount)

@@ -29,7 +29,7 @@ func TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed(t *testing.T) {
 	cache, archive := NewCache(t.TempDir(), budget), buildTar(tar.Header{Name: "file", Size: fileBytes})
 	unpack := func(key string) (*entry, error) {
 		return cache.acquire(t.Context(), key, func(e *entry) error {
-			require.NoError(t, e.beginUnpacking())
+			require.NoError(t, e.beginUnpacking(0))
 			return markUnusable(t.Context(), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
 		})
 	}
@@ -123,4 +123,28 @@ func TestDamagedEntryReachesNeitherALaterJobNorAPeer(t *testing.T) {
 	if _, _, err := cache.OpenForPeer(t.Context(), "key"); err == nil {
 		t.Error("a damaged entry was served to a peer")
 	}
+}
+
+func TestJobsOfOneArchiveUnpackItInTheirOwnReservations(t *testing.T) {
+	const fileBytes = 1 << 20
+	cache, archive := NewCache(t.TempDir(), &testBudget{}), buildTar(tar.Header{Name: "file", Size: fileBytes})
+	var jobs sync.WaitGroup
+	var awaitSecondJob sync.Once
+	for range 2 {
+		jobs.Go(func() {
+			if _, err := cache.acquire(t.Context(), "key", func(e *entry) error {
+				awaitSecondJob.Do(func() {
+					require.WaitUntil(t, "both jobs use the entry", func() bool {
+						cache.mutex.Lock()
+						defer cache.mutex.Unlock()
+						return e.userCount == 2
+					})
+				})
+				return errors.Join(e.beginUnpacking(int64(len(archive))), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
+			}); err != nil {
+				t.Errorf("on a cell without unreserved storage: %v", err)
+			}
+		})
+	}
+	jobs.Wait()
 }

@@ -1,7 +1,6 @@
 package inputs
 
 import (
-	"compress/gzip"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -34,8 +33,7 @@ func (r *digestReader) Read(data []byte) (int, error) {
 	}
 	byteCount, err := r.source.Read(data)
 	r.hasher.Write(data[:byteCount])
-	// Padding after a gzip member also ends the content.
-	if errors.Is(err, io.EOF) || errors.Is(err, gzip.ErrHeader) {
+	if errors.Is(err, io.EOF) {
 		if actual := hex.EncodeToString(r.hasher.Sum(nil)); actual != r.expected.Hex {
 			err = fmt.Errorf("the content has the digest %s:%s, expected %s", r.expected.Algorithm, actual, r.expected)
 		}

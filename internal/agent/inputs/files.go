@@ -94,14 +94,22 @@ func setFixedTimes(directory string) error {
 	})
 }
 
-// createMountPoint creates name in root, as an empty file or directory like source.
-func createMountPoint(source string, root *os.Root, name string) error {
-	info, err := os.Stat(source)
+// createMountPoints creates an empty directory or file in directory for each key of isDirectory.
+func createMountPoints(directory string, isDirectory map[string]bool) error {
+	root, err := createRoot(directory)
 	if err != nil {
 		return err
 	}
-	if info.IsDir() {
-		return createDirectories(root, name)
+	defer root.Close()
+	for name := range isDirectory {
+		if isDirectory[name] {
+			err = createDirectories(root, name)
+		} else {
+			err = cmp.Or(createDirectories(root, path.Dir(name)), root.WriteFile(name, nil, 0o644))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return cmp.Or(createDirectories(root, path.Dir(name)), root.WriteFile(name, nil, 0o644))
+	return nil
 }

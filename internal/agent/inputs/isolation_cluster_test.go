@@ -24,8 +24,8 @@ func (c testCluster) uploadTree(t *testing.T, name string, files fstest.MapFS) {
 func (c testCluster) testInputTimes(t *testing.T) {
 	require.Value(c.Tenant.UploadArtifact(t.Context(), "", "timed-file", strings.NewReader("data"), 4, nil))
 	c.uploadTree(t, "timed-tree", fstest.MapFS{"directory/file": {ModTime: time.Unix(1_500_000_000, 0)}})
-	spec := newSpec("cd /umbra/inputs; stat -c %Y . timed-file timed-tree timed-tree/directory timed-tree/directory/file | uniq", "timed-file", "timed-tree")
-	c.runTask(t, "times", spec, "946684800\n1500000000\n")
+	spec := newSpec("cd /umbra/inputs; stat -c %Y . timed-file timed-tree timed-tree/directory timed-tree/directory/file | uniq; find . -xdev -type f | wc -l", "timed-file", "timed-tree")
+	c.runTask(t, "times", spec, "946684800\n1500000000\n2\n")
 }
 
 func (c testCluster) testLongPath(t *testing.T) {

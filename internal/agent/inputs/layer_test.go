@@ -18,7 +18,7 @@ import (
 )
 
 // parseEntries builds a tar archive of words: "name/" is a directory, "name>target" a
-// symlink, "name=target" a hard link, and "name:size" or "name" a regular file.
+// symlink, "name=target" a hard link, "name%" a FIFO, and "name:size" or "name" a regular file.
 func parseEntries(text string) []byte {
 	var headers []tar.Header
 	for word := range strings.FieldsSeq(text) {
@@ -27,6 +27,8 @@ func parseEntries(text string) []byte {
 			header = tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: target}
 		} else if name, target, isHardLink := strings.Cut(word, "="); isHardLink {
 			header = tar.Header{Typeflag: tar.TypeLink, Name: name, Linkname: target}
+		} else if name, isFIFO := strings.CutSuffix(word, "%"); isFIFO {
+			header = tar.Header{Typeflag: tar.TypeFifo, Name: name}
 		} else if name, size, hasSize := strings.Cut(word, ":"); hasSize {
 			header.Name = name
 			require.Value(fmt.Sscan(size, &header.Size))
@@ -71,6 +73,11 @@ func TestLayersApplyAsTheImageSpecificationDefines(t *testing.T) {
 		"directory replaces a symlink":     {"e/ d>e | d/ d/new", "d/ d/new:0 e/"},
 		"file replaces a symlink":          {"a:1 b>a | b:2", "a:1 b:2"},
 		"file below a lower symlink":       {"usr/bin/ bin>usr/bin | bin/tool:1", "bin>usr/bin usr/ usr/bin/ usr/bin/tool:1"},
+		"FIFO replaces a file":             {"a:1 | a%", ""},
+		"whiteout below a lower symlink":   {"e/ d>e | d/a | d/.wh.a", "d>e e/"},
+		"whiteout precedes its layer":      {"e/a:1 d>e | d/a:2 .wh.d", "d/ d/a:2 e/ e/a:1"},
+		"opaque directory over a symlink":  {"e/a:1 d>e | d/ d/.wh..wh..opq", "d/ e/ e/a:1"},
+		"whiteout of a parent":             {"d/a | d/.wh... d/.wh.", "d/ d/a:0"},
 		"symlink with a surplus parent":    {"a d/b>../../a", "a:0 d/ d/b>../../a"},
 		"name that is not UTF-8":           {"d/\xe9/old | d/\xe9/new d/.wh..wh..opq", "d/ d/\xe9/ d/\xe9/new:0"},
 	} {
@@ -124,7 +131,12 @@ func TestCompressedArchiveIsVerifiedByItsChecksum(t *testing.T) {
 	}
 
 	// bsdtar pads the compressed stream to a whole record.
-	require.NoError(t, unpackContent(slices.Concat(compressed.Bytes(), make([]byte, 512))))
+	for _, paddingBytes := range []int{1, 9, 512} {
+		require.NoError(t, unpackContent(slices.Concat(compressed.Bytes(), make([]byte, paddingBytes))))
+	}
+	if unpackContent(compressed.Bytes()[:compressed.Len()-3]) == nil {
+		t.Error("an archive with a truncated checksum was unpacked")
+	}
 	compressed.Bytes()[1000] ^= 1
 	if err := unpackContent(compressed.Bytes()); !errors.Is(err, gzip.ErrChecksum) {
 		t.Errorf("error = %v, expected %v", err, gzip.ErrChecksum)

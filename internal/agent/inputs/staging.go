@@ -3,8 +3,8 @@ package inputs
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -24,9 +24,10 @@ const (
 
 // Staging is the inputs of one task on one cell. Only GetReceivedBytes may be called concurrently with another method.
 type Staging struct {
-	cache     *Cache
-	network   Network
-	directory string
+	cache   *Cache
+	network Network
+	// mountPoints holds an empty file or directory for each input. It is in the cache, so that a job sees one file system.
+	mountPoints *entry
 	// entries has an element for each of the spec's inputs, which is nil until that is staged.
 	entries []*entry
 	// sources has the path in the cache of each staged input.
@@ -34,9 +35,9 @@ type Staging struct {
 	receivedBytes atomic.Int64
 }
 
-// NewStaging returns a Staging that creates a mount point in directory for each input in cache.
-func NewStaging(cache *Cache, network Network, directory string) *Staging {
-	return &Staging{cache: cache, network: network, directory: directory}
+// NewStaging returns a Staging whose inputs are in cache.
+func NewStaging(cache *Cache, network Network) *Staging {
+	return &Staging{cache: cache, network: network}
 }
 
 // GetReceivedBytes returns the bytes that the cell has fetched for this task.
@@ -44,12 +45,7 @@ func (s *Staging) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
 
 // Stage completes the input directory, and sets the fields of job that locate its inputs and its image. It
 // continues an earlier call, so it is cheap once that has succeeded.
-func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Job) error {
-	root, err := createRoot(s.directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
+func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Job) (err error) {
 	inputs := task.Spec.Inputs
 	if s.entries == nil {
 		s.entries, s.sources = make([]*entry, len(inputs)), make([]string, len(inputs))
@@ -65,40 +61,51 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 		fetches.SetLimit(maxConcurrentFetches)
 		for offset, source := range sources {
 			if index := first + offset; s.entries[index] == nil {
-				fetches.Go(func() error { return s.stageInput(ctx, task, index, source, root) })
+				fetches.Go(func() error { return s.stageInput(ctx, task, index, source) })
 			}
 		}
 		if err := fetches.Wait(); err != nil {
 			return err
 		}
 	}
-	job.InputSources = map[string]string{}
+	job.InputSources, job.InputCacheDirectory = map[string]string{}, s.cache.directory
 	for index, input := range inputs {
-		job.InputCacheDirectory = s.cache.directory
 		if !isImage(input) {
 			job.InputSources[input.Path] = s.sources[index]
 		} else if job.Image, err = readImage(s.entries[index].directory); err != nil {
 			return err
 		}
 	}
-	return setFixedTimes(s.directory)
+	if s.mountPoints == nil {
+		if s.mountPoints, err = s.acquireMountPoints(ctx, inputs); err != nil {
+			return err
+		}
+	}
+	job.InputDirectory = s.mountPoints.directory
+	return nil
+}
+
+// acquireMountPoints returns an entry that all tasks with the same paths share.
+func (s *Staging) acquireMountPoints(ctx context.Context, inputs []*ledgerpb.Input) (*entry, error) {
+	isDirectory := map[string]bool{}
+	for _, input := range inputs {
+		if !isImage(input) {
+			isDirectory[input.Path] = input.Task != "" || input.Form == ledgerpb.InputForm_INPUT_FORM_DIRECTORY
+		}
+	}
+	key := fmt.Sprintf("mount points %x", sha256.Sum256(fmt.Appendf(nil, "%#v", isDirectory)))
+	return s.cache.acquire(ctx, key, func(e *entry) error { return createMountPoints(e.directory, isDirectory) })
 }
 
 func isImage(input *ledgerpb.Input) bool { return input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE }
 
-func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource, root *os.Root) error {
+func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource) error {
 	input := task.Spec.Inputs[index]
 	e, contentPath, err := s.acquireInput(ctx, task.Tenant, input, source)
-	if err == nil && !isImage(input) {
-		s.sources[index] = filepath.Join(e.directory, contentPath)
-		if err = createMountPoint(s.sources[index], root, input.Path); err != nil {
-			e.release()
-		}
-	}
 	if err != nil {
 		return fmt.Errorf("input %q: %w", cmp.Or(input.Artifact, input.Task), err)
 	}
-	s.entries[index] = e
+	s.entries[index], s.sources[index] = e, filepath.Join(e.directory, contentPath)
 	return nil
 }
 
@@ -127,7 +134,7 @@ func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledger
 			return err
 		}
 		defer archive.release()
-		if err := e.beginUnpacking(); err != nil {
+		if err := e.beginUnpacking(input.SizeBytes); err != nil {
 			return err
 		}
 		archivePath := filepath.Join(archive.directory, source.Path)
@@ -142,10 +149,10 @@ func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledger
 
 // Release lets the cache evict the task's inputs. The next Stage starts afresh.
 func (s *Staging) Release() {
-	for _, e := range s.entries {
+	for _, e := range append(s.entries, s.mountPoints) {
 		if e != nil {
 			e.release()
 		}
 	}
-	s.entries = nil
+	s.entries, s.mountPoints = nil, nil
 }

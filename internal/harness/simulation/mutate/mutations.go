@@ -21,7 +21,7 @@ func listMutations() []mutation {
 		{name: "epoch-check", edits: []edit{
 			{"planner/commit/committer.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
 			{"planner/replication/checkpoints.go", "content.GetEpoch() != task.Epoch || ", ""},
-			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch {", " {"},
+			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch)", ")"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
 		{name: "verification-before-transfer", edits: []edit{
@@ -61,10 +61,10 @@ func listMutations() []mutation {
 			{"planner/dependency/graph.go", "&& g.producers[task.Id] != nil {", "&& g.producers[task.Id] != nil && false {"},
 		}},
 		{name: "requeue-once", edits: []edit{
-			{"planner/calls.go", " && command.GetRequeue() == nil", ""},
+			{"planner/calls.go", "(isRefuse || ", "(isRefuse || command.GetRequeue() != nil || "},
 		}},
 		{name: "call-record", edits: []edit{
-			{"planner/calls.go", "binary.BigEndian.Uint64(record) == key.id {", "binary.BigEndian.Uint64(record) == key.id && false {"},
+			{"planner/calls.go", "if id == key.id {", "if id == key.id && false {"},
 		}},
 		{name: "discarding-old-history", edits: []edit{
 			{"consensus/recovery.go", "|| !n.isIdle() ||", "|| !n.isIdle() || n.last.Index > 0 ||"},
