@@ -145,6 +145,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
+| A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
 | A damaged MANIFEST revived a cancelled task | [bug-damaged-manifest-revives-task](bug-damaged-manifest-revives-task.md) |
@@ -159,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Another publisher locked a cell's hardware out | [bug-displaced-publisher](bug-displaced-publisher.md) |
 | Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
+| A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
 | Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
@@ -167,21 +169,35 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
 | Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
+| A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
+| The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
 | A revoked token completed a call that it had opened earlier | [bug-held-call](bug-held-call.md) |
 | The history limit outlasted the retention on an idle shard | [bug-history-limit-on-idle-shard](bug-history-limit-on-idle-shard.md) |
 | Holders of 0.1.0 stalled the jobs of upgraded cells | [bug-holders-of-earlier-release](bug-holders-of-earlier-release.md) |
+| Freed capacity stayed idle behind blocked waiters | [bug-idle-behind-blocked-waiters](bug-idle-behind-blocked-waiters.md) |
+| Idle connections blocked the job socket | [bug-idle-job-connections](bug-idle-job-connections.md) |
+| Tasks went to cells that could not run them | [bug-ineligible-cells](bug-ineligible-cells.md) |
 | An instance could start in its predecessor's directory | [bug-inherited-job-directory](bug-inherited-job-directory.md) |
 | An interrupted cancellation skipped a shard | [bug-interrupted-cancellation](bug-interrupted-cancellation.md) |
 | A server led after an interrupted recovery | [bug-interrupted-recovery](bug-interrupted-recovery.md) |
 | One bad sensor value hid the cuts of all cells | [bug-invalid-telemetry-value](bug-invalid-telemetry-value.md) |
+| `umbra` did not run in an image without glibc | [bug-job-command-in-images](bug-job-command-in-images.md) |
 | A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
+| No watch could pass a commit of over 64 MiB | [bug-large-commit-blocks-watch](bug-large-commit-blocks-watch.md) |
+| Large specs kept a schedule from its agent, and blocked a drain | [bug-large-specs-wedge-cell](bug-large-specs-wedge-cell.md) |
+| A task whose exit was credited late could not be requeued | [bug-late-exit-cannot-be-requeued](bug-late-exit-cannot-be-requeued.md) |
 | A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
 | A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
+| A cut late in a long forecast stopped a shard | [bug-long-forecast-cut-stalls-shard](bug-long-forecast-cut-stalls-shard.md) |
+| The listing of a large state exhausted a server, and could not be received | [bug-long-state-listing](bug-long-state-listing.md) |
 | The loss of every copy failed a job that was still running | [bug-lost-copies-fail-running-job](bug-lost-copies-fail-running-job.md) |
+| A lowered retention left unreachable results on the cells | [bug-lower-retention-frees-nothing](bug-lower-retention-frees-nothing.md) |
+| A maintenance drain began too late for a save, and revoked accepted windows | [bug-maintenance-drain-lead](bug-maintenance-drain-lead.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
@@ -190,9 +206,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A new shard refused tenants below their quotas | [bug-new-shard-without-quota](bug-new-shard-without-quota.md) |
 | A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
 | A resumed watch showed old revisions with a later spec | [bug-old-revision-with-later-spec](bug-old-revision-with-later-spec.md) |
+| The oscillation rule rejected tasks on an idle fleet | [bug-oscillation-rejects-tasks](bug-oscillation-rejects-tasks.md) |
+| Directories in outputs were refused, dropped or uncharged | [bug-output-directories](bug-output-directories.md) |
 | A version held outputs that its state did not cover | [bug-outputs-ahead-of-state](bug-outputs-ahead-of-state.md) |
 | The planner extended an overrunning job without end | [bug-overrun-extension-loop](bug-overrun-extension-loop.md) |
 | A drain dropped the only partner point of a job that overran | [bug-partner-point-of-overrunning-job](bug-partner-point-of-overrunning-job.md) |
+| Some paths to capacity ignored quotas and priorities | [bug-paths-without-quota](bug-paths-without-quota.md) |
 | A pause ended a blocked write with a short count | [bug-pause-shortens-calls](bug-pause-shortens-calls.md) |
 | A shard whose clock was ahead deleted a pinned input | [bug-pin-and-shard-clock](bug-pin-and-shard-clock.md) |
 | A pointer expired before its task | [bug-pointer-expires-before-task](bug-pointer-expires-before-task.md) |
@@ -200,14 +219,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A publication to several shards gave a wrong answer | [bug-publication-across-shards](bug-publication-across-shards.md) |
 | A forked Python client returned another process's task | [bug-python-fork](bug-python-fork.md) |
 | A Python spec did not keep its arguments | [bug-python-spec-arguments](bug-python-spec-arguments.md) |
+| Sockets in flight escaped the memory limit | [bug-queued-socket-memory](bug-queued-socket-memory.md) |
+| Quotas and shares held back tasks that fit | [bug-quota-rejects-fitting-tasks](bug-quota-rejects-fitting-tasks.md) |
+| A raised safety share rejected waiting tasks | [bug-raised-safety-share](bug-raised-safety-share.md) |
 | A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
+| A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
 | A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
 | A requeued task continued on another input | [bug-requeue-with-replaced-input](bug-requeue-with-replaced-input.md) |
+| A reset during a drain discarded the recovery point | [bug-reset-during-drain](bug-reset-during-drain.md) |
 | A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
@@ -232,6 +256,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A shard whose clock was ahead refused every task with an input | [bug-shard-clock-offset-refuses-inputs](bug-shard-clock-offset-refuses-inputs.md) |
 | Jobs saw each other through the files that they share | [bug-shared-inodes](bug-shared-inodes.md) |
 | A clean restart of the agent deleted logs | [bug-shutdown-deletes-logs](bug-shutdown-deletes-logs.md) |
+| The end of a signalled instance counted as a fault | [bug-signalled-exit-counts-as-fault](bug-signalled-exit-counts-as-fault.md) |
+| A slow download filled a holder's disk | [bug-slow-download-keeps-packs](bug-slow-download-keeps-packs.md) |
 | A slow move was aborted again and again | [bug-slow-move-aborted](bug-slow-move-aborted.md) |
 | Transfers failed on a slow link, or took quadratic time | [bug-slow-transfers](bug-slow-transfers.md) |
 | Two instances had the same UMBRA_EPOCH | [bug-stale-epoch-variable](bug-stale-epoch-variable.md) |
@@ -241,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
 | A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
+| Task inputs take ten times the memory that the quota counts | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
 | A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
@@ -250,6 +277,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A large checkpoint was acknowledged on chunks that nobody had read | [bug-unread-shared-chunks](bug-unread-shared-chunks.md) |
 | Damage that a download met was never repaired | [bug-unreported-damage](bug-unreported-damage.md) |
 | A restart revived a token that was revoked on a full disk | [bug-unsaved-revocation](bug-unsaved-revocation.md) |
+| Plans, reasons and suggestions were untrue | [bug-untrue-plans-and-rejections](bug-untrue-plans-and-rejections.md) |
 | A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
@@ -258,3 +286,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Watches repeated changes, or could not resume | [bug-watch-cursors](bug-watch-cursors.md) |
 | A watch stalled on a follower with a failed disk | [bug-watch-stalls-on-failed-disk](bug-watch-stalls-on-failed-disk.md) |
 | Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |
+| A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |

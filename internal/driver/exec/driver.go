@@ -83,8 +83,7 @@ func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, er
 	if len(job.Task.Spec.GetExec().GetCommand()) == 0 {
 		return nil, errors.New("exec.command is empty")
 	}
-	// The job may be another user than the agent.
-	if err := errors.Join(os.Chmod(job.InputDirectory, 0o755), os.MkdirAll(job.ScratchDirectory, 0o700)); err != nil {
+	if err := os.MkdirAll(job.ScratchDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	started, err := d.startInstance(ctx, job)
