@@ -123,8 +123,13 @@ func (n *Node) isWaitingForAssignedReplicas() bool {
 	if n.uptime-n.recovery.startedAt < peerTimeout {
 		return len(unanswered) > 0
 	}
+	requiredCount := computeMajority(replicaCount)
+	// Half of an even number commit nothing alone. Waiting for learners among them would make a dead one a voter in effect.
+	if !slices.ContainsFunc(unanswered, func(name string) bool { return !isMember(n.newestMembership, name) }) {
+		requiredCount = computeBlockingCount(replicaCount)
+	}
 	// After a forced recovery, a majority of them may be gone for good.
-	return n.generation == firstGeneration && replicaCount-len(unanswered) < computeMajority(replicaCount)
+	return n.generation == firstGeneration && replicaCount-len(unanswered) < requiredCount
 }
 
 // detectFork ends any history that a former sole voter has begun on an old disk. Only this replica can have

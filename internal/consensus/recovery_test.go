@@ -62,6 +62,23 @@ func TestFormerSoleVoterWaitsForTheAssignedReplicas(t *testing.T) {
 	g.expectLostLog("a")
 }
 
+func TestRestartedSoleVoterLeadsWithoutItsDeadLearner(t *testing.T) {
+	g := newManualGroup(t, "a")
+	rollBack := g.copyDisk("a")
+	g.assignedNames = []string{"a", "b"}
+	require.Value(g.nodes["a"].ChangeMembership(AddLearner, "b", PingRound{}))
+	g.runFor(time.Second, isolateNode("a"))
+
+	g.startNode("a")
+	if g.runFor(2*peerTimeout, isolateNode("a")); !g.nodes["a"].isLeader() {
+		t.Error("a waits for its learner")
+	}
+	rollBack()
+	if g.runFor(2*peerTimeout, isolateNode("a")); g.nodes["a"].isLeader() {
+		t.Error("a leads on a disk from before the assignment")
+	}
+}
+
 func TestFormerSoleVoterWithAnOldAssignmentDiscardsItsHistory(t *testing.T) {
 	g := newManualGroup(t, "a")
 	rollBack := g.copyDisk("a")

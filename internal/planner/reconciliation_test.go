@@ -159,7 +159,7 @@ func TestRestoreRepeatsALostRequeue(t *testing.T) {
 	s.restore(minute)
 	result := newStoredResult(task, task.Epoch+1, 9, 2, &pb.StoredExit{})
 
-	s.planner.RepeatLostRequeue(s.now, s.tasks["job"], result)
+	s.planner.RepeatLostRequeue(s.now, s.tasks["job"], result, nil)
 	s.sendInventories(result)
 
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
@@ -338,4 +338,20 @@ func TestRestoredStageWithACheckpointDoesNotDependOnItsProducerAgain(t *testing.
 	s.advance(10 * second)
 
 	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+}
+
+func TestRestoredOutcomeWaitsForVersion3(t *testing.T) {
+	for isForced, expected := range map[bool]pb.Status{false: pb.Status_STATUS_SUCCEEDED, true: pb.Status_STATUS_FAILED} {
+		s, task := newRestoredShard(t, 1)
+		s.planner.SetVersion3Check(func() bool { return false })
+		s.sendInventories(newStoredResult(task, 1, 1, 0, &pb.StoredExit{}))
+		s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "every server runs this release")
+		s.expectRefusal(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("job")}}, pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
+		s.expectRefusal(newCancelTasksCommand(1, &pb.Cancellation{Tenant: task.Tenant, RequestIdPrefix: "job"}), pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
+
+		s.planner.SetVersion3Check(func() bool { return !isForced })
+		s.execute(newFinishCommand(isForced))
+
+		s.expectStatus("job", expected)
+	}
 }

@@ -52,25 +52,63 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
 // of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
-func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion) {
-	if !replication.IsVersionOf(version, finished) || !ledger.IsRequeueable(finished) || version.Checkpoint.GetContent().GetEpoch() <= finished.Epoch ||
-		p.state.FindTask(finished.Tenant, finished.RequestId) != nil || !p.replicas.IsUpgraded() {
-		return
+// findFinished returns the final record of another task of its tenant, or nil.
+func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion, findFinished func(requestID string) *ledgerpb.Task) {
+	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) && version.Checkpoint.GetContent().GetEpoch() > finished.Epoch &&
+		p.state.FindTask(finished.Tenant, finished.RequestId) == nil && p.replicas.IsUpgraded() {
+		p.reopenRestoredTask(max(now, p.state.Time()), finished, findFinished)
 	}
-	now = max(now, p.state.Time())
+}
+
+// reopenRestoredTask requeues finished, which has run since the backup, and returns its live record. Its dependencies
+// had succeeded then, so it first requeues those that the backup has as failed. It returns nil if an input has no producer.
+func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+	dependencyIDs := map[string]uint64{}
+	var blockerIDs []uint64
+	for requestID := range ledger.ListDependencies(finished.Spec) {
+		dependency := p.state.FindTask(finished.Tenant, requestID)
+		if dependency == nil {
+			dependency = findFinished(requestID)
+		}
+		// A later task has the request ID if the dependency has expired.
+		if dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Id >= finished.Id {
+			continue
+		}
+		if ledger.IsRequeueable(dependency) {
+			if dependency = p.reopenRestoredTask(now, dependency, findFinished); dependency == nil {
+				return nil
+			}
+		}
+		if dependencyIDs[requestID] = dependency.Id; !ledger.IsFinished(dependency) {
+			blockerIDs = append(blockerIDs, dependency.Id)
+		}
+	}
+	inputs := slices.Clone(finished.Spec.Inputs)
+	for index, input := range inputs {
+		// A task that was rejected at its submission has no ids.
+		if input.Task != "" && input.TaskId == 0 {
+			if dependencyIDs[input.Task] == 0 {
+				return nil
+			}
+			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: dependencyIDs[input.Task], Path: input.Path}
+		}
+	}
 	predecessor := ledger.ReplaceSpec(finished, nil)
 	replication.RaiseTaskCounters(finished.FinishedAt, now, predecessor)
 	predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
 	if task.Spec.Pipeline != nil {
-		// The task has run, so its dependencies had succeeded.
-		p.replaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+		slices.Sort(blockerIDs)
+		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))
 	}
 	lifecycle.DecideTask(now, task, replication.RestoredCause)
 	transaction := p.committer.NewTransaction(now, task)
 	transaction.RequeuedTask = predecessor
-	object := p.replicas.IncludeObject(transaction, task)
-	object.ExpiresAt, object.KeepsState = 0, false
-	object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytes(task.Spec))
+	if ledger.NeedsObject(task.Spec) {
+		object := p.replicas.IncludeObject(transaction, task)
+		object.ExpiresAt, object.KeepsState = 0, false
+		object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytes(task.Spec))
+	}
 	_ = p.committer.Commit(transaction)
+	return p.state.Task(task.Id)
 }

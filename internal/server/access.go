@@ -152,7 +152,7 @@ func (s *Server) checkValidity(origin *caller) error {
 		return status.Errorf(codes.Unauthenticated, "the certificate of %s is revoked", origin.node)
 	}
 	if claims := origin.claims; claims != nil {
-		if isTokenRevoked(s.loadView(), claims.ID, claims.KeyGeneration) {
+		if current := s.loadView(); isTokenRevoked(current, claims.ID, claims.KeyGeneration) || current.PredatesRestore(claims) {
 			return status.Errorf(codes.Unauthenticated, "token %s is revoked", claims.ID)
 		}
 		if claims.ExpiresAt != nil && !s.readLedgerTime().Before(claims.ExpiresAt.Time) {

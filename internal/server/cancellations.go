@@ -38,6 +38,11 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 		TaskCall: &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: callID},
 		Kind:     &ledgerpb.Command_CancelTasks{CancelTasks: &ledgerpb.CancelTasksCommand{CallId: callID, Cancellation: cancellation}},
 	}
+	if cancellation.Group != "" {
+		if err := s.cancelGroupDuringOutage(ctx, command); err != nil {
+			return nil, err
+		}
+	}
 	isComplete, err := s.exchangeCompletion(ctx, tenant, ledgerpb.Refusal_REFUSAL_NONE)
 	if err != nil {
 		return nil, err
@@ -78,6 +83,24 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	}
 	response.StartedAt = convert.ToTimestamp(startedAt)
 	return response, nil
+}
+
+// cancelGroupDuringOutage commits command on the other shards if shard 0 does not answer.
+// A group is on one shard, so its cancellation is atomic without an intent.
+func (s *taskService) cancelGroupDuringOutage(ctx context.Context, command *ledgerpb.Command) error {
+	if s.loadView().ShardCount == 1 {
+		return nil
+	}
+	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	current, err := s.readView(readCtx)
+	if err == nil {
+		return nil
+	}
+	return shardclient.ForEachShard(current.ShardCount-1, func(index uint32) error {
+		_, err := s.shards.Execute(ctx, index+1, command)
+		return err
+	})
 }
 
 // completedOutcome is the recorded outcome of a call that every shard has finished.

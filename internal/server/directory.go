@@ -181,6 +181,9 @@ func (s *directoryCache) reconcileDirectory(ctx context.Context) error {
 	marker, err := s.shards.ReadSetting(ctx, 0, directoryRevisionKey)
 	switch storedRevision := parseRevisionMarker(marker); {
 	case err == nil && storedRevision < own.Revision:
+		if own.MayDifferAmongServers(storedRevision) {
+			own = own.Edit() // The next revision replaces them all.
+		}
 		err = s.storeDirectory(ctx, nil, own, marker.Revision)
 	case err == nil && storedRevision > own.Revision:
 		_, err = s.readDirectory(ctx)

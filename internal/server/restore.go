@@ -48,7 +48,7 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	}
 	if known == file.Directory() {
 		// Any token may have been revoked since the backup. A server with a surviving copy knows which, and replaces this one.
-		restored.InvalidateTokens()
+		restored.InvalidateTokens(time.Now())
 	} else {
 		restored.LeadOlderCopies(known, file.Directory())
 	}

@@ -114,22 +114,35 @@ func (c *Core) repeatLostRequeues(now int64, inventory *ledgerpb.InventoryReport
 			ledger.CompareVersions(version.Checkpoint.GetContent(), c.state.Object(version.ObjectId).GetContent()) <= 0 {
 			continue
 		}
-		key := store.RequestKey{Tenant: version.Tenant, RequestID: version.RequestId}
-		finished, err := c.findRecentTask(key, ledger.HashRequest(key.Tenant, key.RequestID))
-		if err != nil {
-			return err
+		var readErr error
+		findFinished := func(requestID string) *ledgerpb.Task {
+			finished, err := c.readUnexpiredTask(now, store.RequestKey{Tenant: version.Tenant, RequestID: requestID})
+			readErr = cmp.Or(readErr, err)
+			return finished
 		}
-		if finished == nil {
-			lookup, err := c.store.FindFinishedTasks([]store.RequestKey{key})
-			if err != nil {
-				return err
-			}
-			finished = lookup.Tasks[0]
-		}
-		// The store may be deleting the rows of a task that is past its retention.
-		if finished != nil && !c.hasExpired(finished, now) {
-			c.planner.RepeatLostRequeue(now, finished, version)
+		if c.planner.RepeatLostRequeue(now, findFinished(version.RequestId), version, findFinished); readErr != nil {
+			return readErr
 		}
 	}
 	return nil
+}
+
+// readUnexpiredTask returns the finished task with key, or nil.
+func (c *Core) readUnexpiredTask(now int64, key store.RequestKey) (*ledgerpb.Task, error) {
+	finished, err := c.findRecentTask(key, ledger.HashRequest(key.Tenant, key.RequestID))
+	if err != nil {
+		return nil, err
+	}
+	if finished == nil {
+		lookup, err := c.store.FindFinishedTasks([]store.RequestKey{key})
+		if err != nil {
+			return nil, err
+		}
+		finished = lookup.Tasks[0]
+	}
+	// The store may be deleting the rows of a task that is past its retention.
+	if finished != nil && c.hasExpired(finished, now) {
+		finished = nil
+	}
+	return finished, nil
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
@@ -48,8 +49,18 @@ func (d Directory) LeadOlderCopies(surviving, backedUp Directory) {
 
 // InvalidateTokens makes every token invalid in a directory that is being edited for a restore, also those that the backup
 // lacks. A token asserts its key's generation, so skipping generations does that, with the same result on every server.
-func (d Directory) InvalidateTokens() {
+// Another restore of the backup has reached the same generation, so only their time identifies the tokens that followed it.
+func (d Directory) InvalidateTokens(now time.Time) {
 	const generationGap = 1 << 16
 	d.FirstTokenKey, d.RetiringTokenKey = d.findFirstTokenKey(), nil
 	d.TokenKeyGeneration += generationGap
+	if d.HasVersion3() {
+		d.MinTokenIssueTime = now.Unix()
+	}
+}
+
+// MayDifferAmongServers reports whether other copies of d's revision may have another MinTokenIssueTime,
+// because each server has restored its own. storedRevision is the lower revision that shard 0 has.
+func (d Directory) MayDifferAmongServers(storedRevision uint64) bool {
+	return d.MinTokenIssueTime != 0 && d.Revision-storedRevision > restoreRevisionGap/2
 }

@@ -3,15 +3,24 @@ package directory
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/seal"
 )
 
-// SignToken returns the token that asserts claims, whose KeyGeneration it sets.
+// SignToken returns the token that asserts claims, whose KeyGeneration it sets. It raises IssuedAt to MinTokenIssueTime, which is from another clock.
 func (d Directory) SignToken(claims *auth.Claims) (string, error) {
 	claims.KeyGeneration = d.TokenKeyGeneration
+	if d.PredatesRestore(claims) {
+		claims.IssuedAt.Time = time.Unix(d.MinTokenIssueTime, 0)
+	}
 	return auth.SignToken(ed25519.NewKeyFromSeed(d.TokenKeySeed), claims)
+}
+
+// PredatesRestore reports whether claims were issued before MinTokenIssueTime.
+func (d Directory) PredatesRestore(claims *auth.Claims) bool {
+	return claims.IssuedAt != nil && claims.IssuedAt.Unix() < d.MinTokenIssueTime
 }
 
 // DeriveTokenPublicKey returns the key that verifies the tokens that are signed now.

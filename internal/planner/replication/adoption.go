@@ -18,16 +18,37 @@ import (
 // one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
 
 // adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
-func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
+// Unless isFinal, it omits each task whose outcome awaits the upgrade.
+func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport, isFinal bool) error {
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
-		id, _ := strconv.ParseUint(strings.TrimPrefix(setting.Key, listedVersionsPrefix), 10, 64)
-		if task := m.state.Task(id); task != nil {
+		if task := m.findListedTask(setting); task != nil && (isFinal || m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
 			if err := m.adoptVersions(now, task, m.listHeldVersions(task, decodeListedVersions(setting)), report); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func makeListedVersionsKey(taskID uint64) string {
+	return listedVersionsPrefix + strconv.FormatUint(taskID, 10)
+}
+
+// findListedTask returns the live task whose versions setting lists, or nil. setting may be nil.
+func (m *Manager) findListedTask(setting *ledgerpb.Setting) *ledgerpb.Task {
+	id, _ := strconv.ParseUint(strings.TrimPrefix(setting.GetKey(), listedVersionsPrefix), 10, 64)
+	return m.state.Task(id)
+}
+
+// hasUnadoptedOutcome reports whether setting lists the outcome of a live task, which can adopt it only with version 3.
+// A directory that was restored from the backup alone has the backup's version until every server has started.
+func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
+	task := m.findListedTask(setting)
+	if task == nil {
+		return false
+	}
+	candidates, final := listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
+	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates) == final
 }
 
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -57,7 +56,7 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 	if report.CellsWithoutInventory = m.countCellsWithoutInventory(cell.Name); report.CellsWithoutInventory > 0 {
 		return nil
 	}
-	return m.adoptListedVersions(now, report)
+	return m.adoptListedVersions(now, report, false)
 }
 
 // IsVersionOf reports whether task, which may be nil, has stored version. The id alone does not
@@ -86,7 +85,7 @@ func (m *Manager) recordVersion(now int64, cell *ledgerpb.Cell, version *ledgerp
 		return nil
 	}
 	if isOwned && ledger.HasData(content) {
-		key := listedVersionsPrefix + strconv.FormatUint(task.Id, 10)
+		key := makeListedVersionsKey(task.Id)
 		if listed := decodeListedVersions(m.state.Setting(key)); addHolder(listed, task, version, cell) {
 			transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, key, listed)}
 		}
@@ -132,11 +131,16 @@ func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result 
 	if approval := command.GetApprove(); approval != nil {
 		key = approval.Key
 	}
-	if command.GetCancelTasks() == nil && !m.state.MayAdoptData(m.state.FindTask(key.GetTenant(), key.GetRequestId())) {
+	task := m.state.FindTask(key.GetTenant(), key.GetRequestId())
+	if command.GetCancelTasks() == nil && !m.state.MayAdoptData(task) {
 		return nil
 	}
 	if count := m.countCellsWithoutInventory(""); count > 0 {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and %d cells that may hold the task's outputs have sent no inventory", count)
+	}
+	if m.hasUnadoptedOutcome(m.state.Setting(makeListedVersionsKey(task.GetId()))) ||
+		task == nil && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "a task has ended after the backup, and gets its outcome when the restore finishes")
 	}
 	return nil
 }
@@ -151,7 +155,10 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
-	err := m.adoptListedVersions(now, report)
+	if !command.Force && !m.committer.HasVersion3() && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "tasks that ended after the backup keep their outcomes only once every server runs this release; wait for that, or force the restore to finish, which fails them")
+	}
+	err := m.adoptListedVersions(now, report, true)
 	if err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
