@@ -23,3 +23,20 @@ func TestLateCancellationSparesLaterTasksUntilItsCallArrives(t *testing.T) {
 	s.advance(1000)
 	expectEqual(t, "late status", s.tasks["task-late"].Status, pb.Status_STATUS_CANCELLED)
 }
+
+func TestLateCancellationGoesByTheTimeOfARequeue(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	s.execute(newResultCommand(task, 1, s.state.Object(task.Id).Replicas))
+	s.advance(second)
+	requeuedAt := s.now
+	expectEqual(t, "refusal", s.tryWithFinished(newRequeueCommand("job", &pb.Amendment{})).Refusal, pb.Refusal_REFUSAL_NONE)
+	s.now += second
+	s.advance(second)
+
+	for index, expected := range []pb.Status{pb.Status_STATUS_STARTED, pb.Status_STATUS_CANCELLED} {
+		s.execute(newCancelTasksCommand(uint64(index+1), &pb.Cancellation{Tenant: task.Tenant, RequestIdPrefix: "job", RequestedAt: requeuedAt - 1 + int64(index)}))
+		s.advance(second)
+		s.expectStatus("job", expected)
+	}
+}

@@ -106,6 +106,8 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 	withMode.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
 	withSignal.StopSignal = "TERM"
 	requireError(t, codes.FailedPrecondition, "explicit mode", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withMode)))
+	withMode.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+	requireError(t, codes.FailedPrecondition, "automatic mode", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withMode)))
 	requireError(t, codes.FailedPrecondition, "stop signal", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withSignal)))
 	requireError(t, codes.FailedPrecondition, "filter by group", getError(c.tenant.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{Filter: &umbrav1.TaskFilter{Group: "g"}})))
 	leader := c.nodes[c.waitForLeader(0)].server

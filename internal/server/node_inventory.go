@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -90,15 +91,17 @@ func (n *nodeInventory) requireRevision(names []string, revision uint64, code co
 	return status.Errorf(code, "%d nodes have not %s, among them %s; nodes check once a minute", len(lagging), action, strings.Join(lagging[:min(len(lagging), 5)], ", "))
 }
 
-// checkNodesKnowServers fails unless each connected cell, and each hardware node with valid telemetry, has the address of one of current's servers.
+// checkNodesKnowServers fails unless each connected cell, and each hardware node with valid telemetry, has the address of one of current's servers that answers.
 func (s *clusterService) checkNodesKnowServers(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
 		return err
 	}
 	firstJoinRevision := uint64(math.MaxUint64)
-	for _, server := range current.Servers {
-		firstJoinRevision = min(firstJoinRevision, nodes.enrolledRevisions[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()])
+	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
+		if answer.err == nil && current.FindServer(answer.name) != nil {
+			firstJoinRevision = min(firstJoinRevision, nodes.enrolledRevisions[pki.Identity{Role: pki.RoleServer, Name: answer.name}.String()])
+		}
 	}
 	var running []string
 	for name, isConnected := range nodes.isCellConnected {

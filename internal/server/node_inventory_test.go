@@ -55,6 +55,10 @@ func TestLastServerThatANodeKnowsIsNotRemoved(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	credentials, operator := c.publishAsHardware("publisher"), c.newCaller("operator")
+	// The node also knows a server that remains in the directory, but is dead.
+	c.joinServer("dead")
+	c.killServer("dead")
+	require.WaitUntil(t, "s0 has seen a check", func() bool { return enroll.Renew(ctx, credentials, new(net.Dialer).DialContext) == nil })
 	c.joinServer("s1")
 	requireCode(t, codes.OK, c.operator.SetReplicas(ctx, 0, []string{"s1"}))
 

@@ -235,6 +235,8 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 		return nil, newUpgradeError("process mode")
 	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
 		return nil, newUpgradeError("explicit mode without " + ledger.CheckpointModeVariable + " in env")
+	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
+		return nil, newUpgradeError("automatic mode")
 	default:
 		// A leader of release 0.1.0 would compare these fields with those of a retry through a server that omits them.
 		spec.CheckpointMode, spec.MayOverrun = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, false

@@ -1326,6 +1326,8 @@ type Task struct {
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
 	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	// The time of the last requeue. It is 0 for one before version 3 of the directory.
+	RequeuedAt int64 `protobuf:"varint,82,opt,name=requeued_at,json=requeuedAt,proto3" json:"requeued_at,omitempty"`
 	// The instance's job has ended, and its result is being stored. It needs no more power, so it is neither moved, deferred nor rejected.
 	HasJobEnded bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	// The time from finished_at to the transaction that finished the task, from which its retention counts.
@@ -1605,6 +1607,13 @@ func (x *Task) GetNeededBy() int64 {
 func (x *Task) GetRequeueCount() uint32 {
 	if x != nil {
 		return x.RequeueCount
+	}
+	return 0
+}
+
+func (x *Task) GetRequeuedAt() int64 {
+	if x != nil {
+		return x.RequeuedAt
 	}
 	return 0
 }
@@ -3488,8 +3497,8 @@ type Telemetry struct {
 	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	// The publisher from which the cell was first taken over, and which may take it back at any time.
-	DisplacedPublisher string `protobuf:"bytes,52,opt,name=displaced_publisher,json=displacedPublisher,proto3" json:"displaced_publisher,omitempty"`
+	// The publishers from which the cell was taken over, earliest first. Each may take it back at any time.
+	DisplacedPublishers []string `protobuf:"bytes,52,rep,name=displaced_publishers,json=displacedPublishers,proto3" json:"displaced_publishers,omitempty"`
 	// By how much safety_power and safety_heat exceed their lowest values under the present ratings.
 	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
 	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
@@ -3646,11 +3655,11 @@ func (x *Telemetry) GetHandoverCount() uint64 {
 	return 0
 }
 
-func (x *Telemetry) GetDisplacedPublisher() string {
+func (x *Telemetry) GetDisplacedPublishers() []string {
 	if x != nil {
-		return x.DisplacedPublisher
+		return x.DisplacedPublishers
 	}
-	return ""
+	return nil
 }
 
 func (x *Telemetry) GetExtraSafetyPower() int64 {
@@ -4294,8 +4303,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xf5\n" +
-	"\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\x96\v\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4340,7 +4348,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
-	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\"\n" +
+	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x1f\n" +
+	"\vrequeued_at\x18R \x01(\x03R\n" +
+	"requeuedAt\x12\"\n" +
 	"\rhas_job_ended\x18n \x01(\bR\vhasJobEnded\x12!\n" +
 	"\ffinish_delay\x18x \x01(\x03R\vfinishDelayB\f\n" +
 	"\n" +
@@ -4528,7 +4538,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xf6\x05\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xf8\x05\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4554,8 +4564,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
 	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
 	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
-	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x12/\n" +
-	"\x13displaced_publisher\x184 \x01(\tR\x12displacedPublisher\x12,\n" +
+	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x121\n" +
+	"\x14displaced_publishers\x184 \x03(\tR\x13displacedPublishers\x12,\n" +
 	"\x12extra_safety_power\x18< \x01(\x03R\x10extraSafetyPower\x12*\n" +
 	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\"K\n" +
 	"\tLimitStep\x12\x14\n" +

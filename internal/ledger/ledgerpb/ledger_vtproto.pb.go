@@ -1057,6 +1057,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.RequeuedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequeuedAt))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RequeueCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequeueCount))
 		i--
@@ -2998,14 +3005,16 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if len(m.DisplacedPublisher) > 0 {
-		i -= len(m.DisplacedPublisher)
-		copy(dAtA[i:], m.DisplacedPublisher)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisplacedPublisher)))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa2
+	if len(m.DisplacedPublishers) > 0 {
+		for iNdEx := len(m.DisplacedPublishers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DisplacedPublishers[iNdEx])
+			copy(dAtA[i:], m.DisplacedPublishers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisplacedPublishers[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.HandoverCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverCount))
@@ -3999,6 +4008,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.RequeueCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequeueCount))
 	}
+	if m.RequeuedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequeuedAt))
+	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4732,9 +4744,11 @@ func (m *Telemetry) SizeVT() (n int) {
 	if m.HandoverCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoverCount))
 	}
-	l = len(m.DisplacedPublisher)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.DisplacedPublishers) > 0 {
+		for _, s := range m.DisplacedPublishers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ExtraSafetyPower != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraSafetyPower))
@@ -8347,6 +8361,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequeueCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequeuedAt", wireType)
+			}
+			m.RequeuedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequeuedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13047,7 +13080,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 52:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedPublisher", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedPublishers", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -13075,7 +13108,7 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DisplacedPublisher = string(dAtA[iNdEx:postIndex])
+			m.DisplacedPublishers = append(m.DisplacedPublishers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {

@@ -143,8 +143,8 @@ func (m *Manager) Begin(now int64, command *ledgerpb.CancelTasksCommand) *ledger
 
 func (s *sweep) coversTask(task *ledgerpb.Task) bool {
 	record := s.record
-	// A task does not record the time of its requeue, which is at most that of its decision.
-	if record.RequestedAt != 0 && (task.SubmittedAt > record.RequestedAt || task.RequeueCount > 0 && task.Decision.GetDecidedAt() > record.RequestedAt) {
+	// Without RequeuedAt, the time of a requeue is at most that of the decision.
+	if record.RequestedAt != 0 && (task.SubmittedAt > record.RequestedAt || task.RequeueCount > 0 && cmp.Or(task.RequeuedAt, task.Decision.GetDecidedAt()) > record.RequestedAt) {
 		return false
 	}
 	for label := range slices.Chunk(record.Labels, 2) {

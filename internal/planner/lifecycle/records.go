@@ -49,6 +49,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.Recovery = task.Recovery
 	next.NeededBy = task.NeededBy
 	next.RequeueCount = task.RequeueCount
+	next.RequeuedAt = task.RequeuedAt
 	next.HasJobEnded = task.HasJobEnded
 	return next
 }
