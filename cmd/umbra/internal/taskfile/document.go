@@ -30,7 +30,7 @@ func parseDocuments(content []byte) ([]*yaml.Node, error) {
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return documents, checkYAMLDocuments(content, documents, jsonError)
+			return documents, checkYAMLDocuments(content, documents)
 		} else if jsonError != nil && err != nil {
 			return nil, jsonError
 		} else if err != nil {

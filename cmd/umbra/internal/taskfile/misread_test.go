@@ -19,11 +19,14 @@ func TestTextThatWouldBeMisreadIsRefused(t *testing.T) {
 		"id: a\r\ncommand: ! grep -q ERROR log":               "line 2: YAML drops a leading '!'",
 		"{id: 画, command: &check ! grep ERROR}":               "leading '!'",
 		"env:\n  PASSWORD: !abc123":                           "leading '!'",
-		"env: {A:1}":                                          `the key "A:1" has no value`,
-		"env: {BANDS: red,green}":                             `the key "green" has no value`,
-		"input: [{task: tile, artifact: scene}]":              "both an artifact and a task",
-		`id: ""`:                                              "the ID is empty",
-		`platforms: ""`:                                       "has no name",
+		"# tile\n{\"command\": [\"seq\", 1 // last\n]}":       "JSON has no comments",
+		"{command: [echo,\n// the scene\n\"north\"]}":         "JSON has no comments",
+		"command: &check # negated\n  ! grep x y":             "leading '!'",
+		"env: {A:1}":                             `the key "A:1" has no value`,
+		"env: {BANDS: red,green}":                `the key "green" has no value`,
+		"input: [{task: tile, artifact: scene}]": "both an artifact and a task",
+		`id: ""`:                                 "the ID is empty",
+		`platforms: ""`:                          "has no name",
 	} {
 		if _, err := Read(strings.NewReader(text), "file", testTime); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("reading %q: error = %v, expected %q", text, err, expected)

@@ -1,6 +1,7 @@
 package taskfile
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 
@@ -9,7 +10,11 @@ import (
 
 var (
 	// jsonStartPattern matches the start of a file whose first key is spelled as in JSON.
-	jsonStartPattern = regexp.MustCompile(`^[\s\[]*\{\s*"`)
+	jsonStartPattern = regexp.MustCompile(`^(?:[\s\[]|#.*\n)*\{\s*"`)
+	// commentStartPattern matches an unquoted value that begins with a comment.
+	commentStartPattern = regexp.MustCompile(`^/[/*].*[\s"]`)
+	// blankPattern matches the space and comments between an anchor and its value.
+	blankPattern = regexp.MustCompile(`^(?:\s|#[^\r\n]*)*`)
 	// strayTextPattern matches an unquoted value that has absorbed a comment, or the value after a missing comma.
 	strayTextPattern = regexp.MustCompile(`\s|//|/\*`)
 	// lineBreakPattern matches what the YAML parser counts as the end of a line.
@@ -18,14 +23,15 @@ var (
 	standardTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!timestamp", "!!map", "!!seq", "!!merge", nullTag}
 )
 
-// checkYAMLDocuments refuses valid YAML that does not mean what its author wrote. jsonError is why content is not JSON, or nil.
-func checkYAMLDocuments(content []byte, documents []*yaml.Node, jsonError error) error {
-	isMeantAsJSON := jsonError != nil && jsonStartPattern.Match(content)
+// checkYAMLDocuments refuses valid YAML that does not mean what its author wrote.
+func checkYAMLDocuments(content []byte, documents []*yaml.Node) error {
+	isMeantAsJSON := jsonStartPattern.Match(content)
 	source := &sourceLines{remaining: content}
-	var checkNodes func([]*yaml.Node) error
-	checkNodes = func(nodes []*yaml.Node) error {
+	var checkNodes func([]*yaml.Node, bool) error
+	checkNodes = func(nodes []*yaml.Node, isInFlow bool) error {
 		for _, node := range nodes {
-			if isMeantAsJSON && node.Kind == yaml.ScalarNode && node.Style == 0 && strayTextPattern.MatchString(node.Value) {
+			if node.Kind == yaml.ScalarNode && node.Style == 0 &&
+				(isMeantAsJSON && strayTextPattern.MatchString(node.Value) || isInFlow && commentStartPattern.MatchString(node.Value)) {
 				return newNodeError(node, "%q is not a JSON value: JSON has no comments, and needs quotes and commas", node.Value)
 			}
 			// The parser leaves no trace of the tag "!" in a node.
@@ -33,13 +39,13 @@ func checkYAMLDocuments(content []byte, documents []*yaml.Node, jsonError error)
 			if isTagged && !slices.Contains(standardTags, node.ShortTag()) || !isTagged && node.Kind == yaml.ScalarNode && source.hasTag(node) {
 				return newNodeError(node, "YAML drops a leading '!' and the word that it begins: put the value in quotes")
 			}
-			if err := checkNodes(node.Content); err != nil {
+			if err := checkNodes(node.Content, node.Style&yaml.FlowStyle != 0); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	return checkNodes(documents)
+	return checkNodes(documents, false)
 }
 
 // sourceLines finds the text of nodes, which must come in the order of the file.
@@ -64,5 +70,8 @@ func (s *sourceLines) hasTag(node *yaml.Node) bool {
 	}
 	text := s.line[min(max(0, start), len(s.line)):]
 	index := slices.IndexFunc(text, func(character rune) bool { return character != ' ' && character != '\t' })
+	if node.Anchor != "" && (index < 0 || text[index] == '#') {
+		return bytes.HasPrefix(s.remaining[len(blankPattern.Find(s.remaining)):], []byte("!"))
+	}
 	return index >= 0 && text[index] == '!'
 }
