@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -13,8 +14,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-func TestGroupIsCancelledWhileTheFirstShardIsDown(t *testing.T) {
-	t.Parallel()
+// startWithoutFirstShard returns a cluster whose shard 0 is down, and a check that its task on shard 1 is cancelled.
+func startWithoutFirstShard(t *testing.T) (*testCluster, func() bool) {
 	c := startTestCluster(t, 1, provision.Options{Platforms: []string{"p0"}})
 	c.joinServer("s1")
 	c.addSecondShard("s1")
@@ -24,6 +25,32 @@ func TestGroupIsCancelledWhileTheFirstShardIsDown(t *testing.T) {
 	c.config.Endpoints = []string{c.nodes["s1"].address}
 	c.connect()
 	c.killServer("s0")
+	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: "task"}}}
+	isCancelled := func() bool {
+		page, err := c.nodes["s1"].server.shards.Query(t.Context(), 1, query)
+		return err == nil && page.Tasks[0].Status == ledgerpb.Status_STATUS_CANCELLED
+	}
+	return c, isCancelled
+}
+
+func TestPrefixIsCancelledWhileTheFirstShardIsDown(t *testing.T) {
+	t.Parallel()
+	c, isCancelled := startWithoutFirstShard(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*peerTimeout)
+	defer cancel()
+
+	_, err := c.tenant.Tasks.CancelTasks(ctx, &umbrav1.CancelTasksRequest{RequestIdPrefix: "task"})
+
+	var uncancelledErr error
+	if !isCancelled() {
+		uncancelledErr = fmt.Errorf("the task on shard 1 is not cancelled: %w", err)
+	}
+	require.ExpectedFailure(t, "cancel-needs-first-shard", uncancelledErr)
+}
+
+func TestGroupIsCancelledWhileTheFirstShardIsDown(t *testing.T) {
+	t.Parallel()
+	c, isCancelled := startWithoutFirstShard(t)
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	result := make(chan error, 1)
@@ -31,11 +58,7 @@ func TestGroupIsCancelledWhileTheFirstShardIsDown(t *testing.T) {
 		result <- getError(c.tenant.Tasks.CancelTasks(ctx, &umbrav1.CancelTasksRequest{Group: "run"}))
 	}()
 
-	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: "task"}}}
-	require.WaitUntil(t, "the task is cancelled", func() bool {
-		page, err := c.nodes["s1"].server.shards.Query(ctx, 1, query)
-		return err == nil && page.Tasks[0].Status == ledgerpb.Status_STATUS_CANCELLED
-	})
+	require.WaitUntil(t, "the task is cancelled", isCancelled)
 	interrupt()
 	requireCode(t, codes.Canceled, <-result)
 }
