@@ -133,8 +133,8 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	}
 	switch {
 	case w.reservedCell != nil:
-		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.deadlineTimer.getKey() {
-			p.setRetry(w, earliestStart)
+		if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
+			p.setRetry(w, changeTime)
 		}
 	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1:
@@ -382,7 +382,10 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	p.committer.AddCost(1)
 	switch {
 	case w.reservedCell != nil:
-		// Its earliest start has come, so free load may now pull it forward.
+		// Its earliest start has come, or its avoidance of a cell has ended, so free load may now pull it forward.
+		if cell := p.fleet.cells.Get(old.Restart.GetCell()); cell != nil {
+			p.fleet.markChanged(cell)
+		}
 		p.setRetry(w, Never)
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
 	case ledger.IsStarted(old):

@@ -94,6 +94,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	defer p.liveness.RecordJobOutcome(now, old, report)
 	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
 		lifecycle.RecordEngineFault(task, report.EngineFault)
+		if !isCellAtFault {
+			p.avoidFailedCell(now, task)
+		}
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-ledger.GetResumePoint(task).GetWorkDone())
 		}

@@ -21,6 +21,8 @@ const (
 	maxRestartDelay   = 30_000
 	// For avoidanceDuration after that delay, the task takes only other cells.
 	avoidanceDuration = 5_000
+	// repeatedAvoidanceDuration replaces it after a second failed attempt in a row on one cell.
+	repeatedAvoidanceDuration = 10 * 60_000
 	// An interruption after restartResetDelay without one begins a new count.
 	restartResetDelay = 10 * 60_000
 )
@@ -47,6 +49,24 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 		Count: count + 1, NotBefore: notBefore, Cell: task.Cell, AvoidUntil: notBefore + max(0, min(avoidanceDuration, slack/4)),
 	}
 	return true
+}
+
+// avoidFailedCell sends the next attempt of task, a new record, to another cell than its present one, if any is eligible.
+// A cell on which jobs fail at once is the emptiest, so it would get every attempt.
+func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
+	previous, duration := task.Restart, int64(avoidanceDuration)
+	if previous.GetCell() == task.Cell {
+		duration = repeatedAvoidanceDuration
+	}
+	task.Restart = &ledgerpb.Restart{
+		Count: previous.GetCount(), NotBefore: previous.GetNotBefore(), Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
+	}
+	for cell := range p.state.Cells("") {
+		if _, isRefused := p.checkHost(task, p.fleet.cells.Get(cell.Name)); !isRefused {
+			return
+		}
+	}
+	task.Restart = previous
 }
 
 // computeRestartSlack returns for how long the task could wait before it repeats the work since its checkpoint.
