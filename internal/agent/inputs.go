@@ -124,6 +124,9 @@ func (a *relayedInput) ListFiles() (files []checkpoint.FileInfo, err error) {
 	return files, err
 }
 
+// ListEmptyDirectories returns none, since only a holder of 0.1.0 needs a relay.
+func (a *relayedInput) ListEmptyDirectories() ([]string, error) { return nil, nil }
+
 func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) error {
 	a.request.Path, a.request.Offset = []byte(path), offset
 	stream, err := a.client.ReadInput(a.ctx, a.request)

@@ -130,6 +130,7 @@ func (s *stream) readReply(consume func([]byte) error) (*pb.Reply, error) {
 // fileTree is what a [RemoteTree] reads.
 type fileTree interface {
 	iterateFiles() (iter.Seq[FileInfo], error)
+	listEmptyDirectories() ([]string, error)
 	readFile(ctx context.Context, path string, offset int64, destination io.Writer) error
 	close()
 }
@@ -188,6 +189,8 @@ func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
 		output.Reset(frames)
 		reply := &pb.Reply{}
 		switch {
+		case query.ListsEmptyDirectories:
+			err = writeDirectoryList(frames, tree)
 		case len(query.Path) == 0:
 			err = writeFileList(frames, tree)
 		case query.IncludeSha256:

@@ -26,6 +26,7 @@ const (
 // Tree is a stored version's result tree, on this cell or another.
 type Tree interface {
 	ListFiles() ([]checkpoint.FileInfo, error)
+	ListEmptyDirectories() ([]string, error)
 	ReadFile(path string, offset int64, consume func([]byte) error) error
 	Close()
 }
@@ -126,9 +127,20 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRea
 		}
 	}
 	if source.Sha256 == "" {
-		return createDirectories(root, source.Path) // A task may have no outputs.
+		return copyEmptyDirectories(tree, source.Path, root)
 	}
 	_, err = os.Stat(filepath.Join(directory, source.Path))
+	return err
+}
+
+// copyEmptyDirectories creates parent, which a task without outputs may lack, and the empty directories of tree below it.
+func copyEmptyDirectories(tree Tree, parent string, root *os.Root) error {
+	names, err := tree.ListEmptyDirectories()
+	for _, name := range append(names, parent) {
+		if err == nil && strings.HasPrefix(name+"/", parent+"/") {
+			err = createDirectories(root, name)
+		}
+	}
 	return err
 }
 
