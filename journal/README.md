@@ -140,6 +140,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
 | A late deletion removed a newer artifact | [bug-call-records-are-displaced](bug-call-records-are-displaced.md) |
 | An enforced cancellation wrote large specs again | [bug-cancellation-copies-large-spec](bug-cancellation-copies-large-spec.md) |
+| An interrupted cancellation spared a requeued task | [bug-cancellation-spares-requeued-task](bug-cancellation-spares-requeued-task.md) |
 | A cell that restarted without its sandbox or engine | [bug-cell-restarts-without-sandbox](bug-cell-restarts-without-sandbox.md) |
 | A cell that restarted without its sensor sent no data | [bug-cell-without-reading-sends-nothing](bug-cell-without-reading-sends-nothing.md) |
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
@@ -152,6 +153,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Damage in a workspace replaced intact copies | [bug-damaged-working-copy](bug-damaged-working-copy.md) |
 | The dashboard showed what was not so | [bug-dashboard-statements](bug-dashboard-statements.md) |
 | A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
+| A dead server let the last known live one be removed | [bug-dead-server-passes-removal-check](bug-dead-server-passes-removal-check.md) |
 | A job that lost its quota stayed deferred past its deadline | [bug-deferral-without-timer](bug-deferral-without-timer.md) |
 | A delayed call hit a later task after the shards had changed | [bug-delayed-call-after-resharding](bug-delayed-call-after-resharding.md) |
 | A delayed cancellation or denial undid a requeue | [bug-delayed-call-undoes-requeue](bug-delayed-call-undoes-requeue.md) |
@@ -173,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| Cancelling a group needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
 | A revoked token completed a call that it had opened earlier | [bug-held-call](bug-held-call.md) |
@@ -226,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
+| The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
@@ -234,8 +238,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A reset during a drain discarded the recovery point | [bug-reset-during-drain](bug-reset-during-drain.md) |
 | A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
+| A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
+| A restore gave a requeued stage an empty input | [bug-restore-empties-input](bug-restore-empties-input.md) |
 | A restore exhausted the history limit | [bug-restore-history-limit](bug-restore-history-limit.md) |
 | A restore dropped log lines | [bug-restore-log-lines](bug-restore-log-lines.md) |
 | A restore lost the data of a requeued task | [bug-restore-lost-requeue](bug-restore-lost-requeue.md) |
@@ -249,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An identical retry got already_exists | [bug-retry-with-other-encoding](bug-retry-with-other-encoding.md) |
 | A replaced disk's intact copies were deleted when it returned | [bug-returning-disk](bug-returning-disk.md) |
 | An agent that restarted twice a day never scrubbed | [bug-scrub-after-restart](bug-scrub-after-restart.md) |
+| A second restore of a backup revived revoked tokens | [bug-second-restore-revives-token](bug-second-restore-revives-token.md) |
 | A second restore took versions back | [bug-second-restore](bug-second-restore.md) |
 | A second rotation kept the exposed key | [bug-second-rotation](bug-second-rotation.md) |
 | Secrets were in plaintext on the holders of an image | [bug-secrets-in-images](bug-secrets-in-images.md) |
@@ -260,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A slow download filled a holder's disk | [bug-slow-download-keeps-packs](bug-slow-download-keeps-packs.md) |
 | A slow move was aborted again and again | [bug-slow-move-aborted](bug-slow-move-aborted.md) |
 | Transfers failed on a slow link, or took quadratic time | [bug-slow-transfers](bug-slow-transfers.md) |
+| A restarted sole voter waited for its dead learner | [bug-sole-voter-waits-for-learner](bug-sole-voter-waits-for-learner.md) |
 | Two instances had the same UMBRA_EPOCH | [bug-stale-epoch-variable](bug-stale-epoch-variable.md) |
 | A stale server omitted a new shard | [bug-stale-server-omits-shard](bug-stale-server-omits-shard.md) |
 | A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
@@ -279,6 +287,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restart revived a token that was revoked on a full disk | [bug-unsaved-revocation](bug-unsaved-revocation.md) |
 | Plans, reasons and suggestions were untrue | [bug-untrue-plans-and-rejections](bug-untrue-plans-and-rejections.md) |
 | A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
+| An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
 | An upload stored nothing | [bug-upload-without-copies](bug-upload-without-copies.md) |

@@ -59,7 +59,7 @@ func (healthyDisk) DelaySync()        {}
 
 func newScriptedProgram(ctx context.Context, t *testing.T) *scriptedProgram {
 	p := &scriptedProgram{t: t, isConsistent: true, onCopy: func() {}}
-	a := &agent{ctx: ctx, startedAt: time.Now(), Config: Config{
+	a := &agent{ctx: ctx, startedAt: time.Now(), record: &ledgerpb.Agent{StorageBytes: 1 << 30}, Config: Config{
 		DataDirectory: t.TempDir(), ExecDriver: p, Disk: healthyDisk{}, Logger: slog.New(slog.DiscardHandler), BeginWork: func(int64) func() { return func() {} },
 	}}
 	a.sensor, a.metrics = newSensor(a), require.Value(newMetrics(a))

@@ -103,6 +103,9 @@ func (r *reconciler) reconcileShard(ctx context.Context, shardID uint32) error {
 		return nil
 	}
 	current, groupStatus := r.loadView(), replica.Group().Status()
+	if shardID >= uint32(len(current.Shards)) {
+		return nil
+	}
 	layout := current.Shards[shardID]
 	switch {
 	case !groupStatus.Ready:

@@ -3,6 +3,7 @@ package inputs_test
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -41,7 +42,7 @@ func (c testCluster) testLongPath(t *testing.T) {
 func (c testCluster) testJobsShareNoLockOrChangeTime(t *testing.T) {
 	require.Value(c.Tenant.UploadArtifact(t.Context(), "", "locked", strings.NewReader("data"), 4, nil))
 	newLockingSpec := func(suffix string) *umbrav1.TaskSpec {
-		spec := newSpec("exec 3< /umbra/inputs/locked 4< /usr/bin/env; stat -c '%h %z' /umbra/inputs/locked; flock -n 3 && flock -n 4 && echo locked"+suffix, "locked")
+		spec := newSpec("exec 3< /umbra/inputs/locked 4< /usr/bin/env 5< /umbra/bin/umbra; flock -n 5; stat -c '%h %z' /umbra/inputs/locked; flock -n 3 && flock -n 4 && echo locked"+suffix, "locked")
 		spec.Cells, spec.CheckpointMode = []string{"p1-c1"}, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
 		return spec
 	}
@@ -53,5 +54,13 @@ func (c testCluster) testJobsShareNoLockOrChangeTime(t *testing.T) {
 	})
 
 	c.runTask(t, "second-lock", newLockingSpec(""), logs)
+	spec := newSpec("flock -n /umbra/bin/umbra true")
+	spec.Cells = []string{"p1-c1"}
+	require.Value(c.Tenant.Submit(t.Context(), "host-lock", spec))
+	var violation error
+	if task := require.Value(c.Tenant.Wait(t.Context(), "", "host-lock", nil)); task.GetExitCode() == 1 {
+		violation = errors.New("a job saw another's lock on the umbra program")
+	}
+	require.ExpectedFailure(t, "locks-on-host-files", violation)
 	require.Value(c.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "first-lock"}))
 }
