@@ -387,9 +387,6 @@ func TestCheckFindsViolations(t *testing.T) {
 }
 
 func TestComputeOutagesFollowsRestartRule(t *testing.T) {
-	newKill := func(start, end time.Duration) []Fault {
-		return []Fault{{Interval: Interval{start * second, end * second}, IsDown: true, IsRestart: true}}
-	}
 	for name, test := range map[string]struct {
 		faults   map[string][]Fault
 		expected []Interval
@@ -400,6 +397,25 @@ func TestComputeOutagesFollowsRestartRule(t *testing.T) {
 			[]Interval{{10 * second, 11 * second}}},
 	} {
 		if actual := computeOutages([]string{"a", "b", "c"}, test.faults); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: outages = %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func newKill(start, end time.Duration) []Fault {
+	return []Fault{{Interval: Interval{start * second, end * second}, IsDown: true, IsRestart: true}}
+}
+
+func TestOutageOfFiveServersBeginsOnlyWithoutThreeConfirmedOnes(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults   map[string][]Fault
+		expected []Interval
+	}{
+		"two are dead":                      {map[string][]Fault{"a": newKill(0, 30), "b": newKill(0, 30)}, nil},
+		"rolling restart while one is dead": {map[string][]Fault{"a": newKill(0, 30), "b": newKill(10, 11), "c": newKill(15, 16)}, nil},
+		"two restarts while one is dead":    {map[string][]Fault{"a": newKill(0, 30), "b": newKill(10, 11), "c": newKill(10, 11)}, []Interval{{10 * second, 30 * second}}},
+	} {
+		if actual := computeOutages([]string{"a", "b", "c", "d", "e"}, test.faults); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: outages = %v, expected %v", name, actual, test.expected)
 		}
 	}

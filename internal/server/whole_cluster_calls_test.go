@@ -25,8 +25,12 @@ func TestStaleServerOmitsNoShard(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{Platforms: []string{"p0"}}), t.Context()
 	server := c.nodes["s0"].server
+	// The new shard is on s1, since a server opens a replica only after its directory lists the shard. Clients call only s0.
+	c.joinServer("s1")
+	c.config.Endpoints = c.config.Endpoints[:1]
+	c.connect()
 	stale := server.loadView()
-	c.addSecondShard("s0")
+	c.addSecondShard("s1")
 	require.Value(c.tenant.Submit(ctx, "task", newTestSpec(10, "p9")))
 
 	for name, countResults := range map[string]func() int{

@@ -525,8 +525,15 @@ func TestLegacyJobThatCallsAfterAnArbitraryResumeStartsAgain(t *testing.T) {
 		points, err := loadConsistentPoints(job)
 		require.NoError(t, err)
 		points.applyShare = func(float64, bool) {}
+		if points.recordPause(false); points.wasConsistent.Load() != expected {
+			t.Errorf("wasConsistent = %t before the call, expected %t", !expected, expected)
+		}
 		if mustRestart, err := points.beginRequest(); err != nil || mustRestart != expected || !points.isExplicit {
 			t.Errorf("mustRestart = %t, isExplicit = %t, error = %v, expected %t and true", mustRestart, points.isExplicit, err, expected)
+		}
+		points.endRequest()
+		if points.recordPause(false); points.wasConsistent.Load() {
+			t.Error("wasConsistent = true after the call, expected false")
 		}
 	}
 }

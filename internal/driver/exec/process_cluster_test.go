@@ -62,8 +62,9 @@ func testProcessMode(t jobTest) {
 func testProcessModeFallback(t jobTest) {
 	t.requireEngine()
 	// Only the first instance writes "lost", and it cannot be saved from before it reads its epoch.
-	spec := newScriptSpec(`first_epoch=$(umbra job epoch); echo kept > state; umbra job checkpoint
-		exec 3> scratch; rm scratch
+	// Every image, that of the call or a periodic one, therefore has the same two files.
+	spec := newScriptSpec(`first_epoch=$(umbra job epoch); exec 3> scratch; echo kept > state; umbra job checkpoint
+		rm scratch
 		if test $(umbra job epoch) != $first_epoch; then exit 3; fi
 		echo lost > state; echo overwritten; sleep 600`)
 	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
@@ -84,7 +85,7 @@ func testProcessModeFallback(t jobTest) {
 	}
 	t.runCommand("task", "outputs", "unsavable", "--tenant", task.Tenant, "--state", "--output", directory)
 	t.requireFile(filepath.Join(directory, "state"), []byte("kept\n"))
-	if entries := require.Value(os.ReadDir(directory)); len(entries) != 1 {
-		t.Errorf("the state has %v, expected only the job's file", entries)
+	if entries := require.Value(os.ReadDir(directory)); len(entries) != 2 || entries[0].Name() != "scratch" {
+		t.Errorf("the state has %v, expected only the job's files", entries)
 	}
 }

@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func TestCPUTimeIncludesChildrenThatNobodyReaps(t *testing.T) {
 	clock, err := openTaskClock()
-	if err != nil {
-		t.Skip("the sandbox does not require this of its host: ", err)
-	}
+	sandboxtest.SkipIfUnavailable(t, err)
 	clock.file.Close()
 	require.NoError(t, checkUnreapedChildTime(t, "signal.signal(signal.SIGCHLD, signal.SIG_IGN)"))
 }

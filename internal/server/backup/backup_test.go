@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -59,6 +61,30 @@ func (c testCluster) waitForTask(requestID, description string, condition func(*
 func (c testCluster) waitForOutputs(requestID string, count uint64) *umbrav1.Task {
 	c.Helper()
 	return c.waitForTask(requestID, "commits outputs", func(task *umbrav1.Task) bool { return task.Checkpoint.GetOutputCount() >= count })
+}
+
+// waitForReleasedState waits until a cell has deleted the state of a finished task, which is its only record of that end.
+func (c testCluster) waitForReleasedState(requestID string) {
+	c.Helper()
+	isReleased := func(snapshot checkpoint.Snapshot) bool {
+		return !snapshot.State.Exists() && strings.Contains(string(snapshot.Metadata), strconv.Quote(requestID))
+	}
+	var stores []*checkpoint.Store
+	for _, process := range c.Processes {
+		for _, directory := range require.Value(filepath.Glob(filepath.Join(process.DataDirectory, "cells/*/store"))) {
+			stores = append(stores, checkpoint.NewStore(directory))
+		}
+	}
+	require.WaitUntil(c.T, "a cell has released the state of "+requestID, func() bool {
+		return slices.ContainsFunc(stores, func(store *checkpoint.Store) bool {
+			// The agent changes its store meanwhile, so the next poll repeats a failed read.
+			ids, _ := store.ListObjects()
+			return slices.ContainsFunc(ids, func(id checkpoint.ObjectID) bool {
+				snapshots, _ := store.ListSnapshots(id)
+				return slices.ContainsFunc(snapshots, isReleased)
+			})
+		})
+	})
 }
 
 // restoreServers destroys every server's disk, and the first one's credentials too.
@@ -107,6 +133,7 @@ func TestRestoreAdoptsNewerCheckpointsAndReportsLosses(t *testing.T) {
 	}
 	before := c.waitForOutputs("running", c.waitForOutputs("running", 1).Checkpoint.OutputCount+3)
 	c.waitForOutputs("later", 1)
+	c.waitForReleasedState("cancelled")
 	c.restoreServers(backupPath)
 
 	response := &umbrav1.FinishRestoreResponse{}
