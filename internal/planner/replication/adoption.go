@@ -103,7 +103,7 @@ func listCandidates(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) (ca
 		case !showsEnd(task, version):
 		case wasRetried(task, version, versions[:index]):
 			continue
-		case index == len(versions)-1:
+		case isLastOfItsTask(version, versions[index+1:]):
 			final = version
 		case !isFailure(version.Exit) || version.Checkpoint.OutputsAheadCount > 0 || task.FailedAttempts+1 < task.Spec.MaxAttempts && len(version.Checkpoint.Content.StateTree) == 0:
 			// The task went on, but not from this result, as it does after a requeue.
@@ -112,6 +112,15 @@ func listCandidates(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) (ca
 		candidates = append(candidates, version)
 	}
 	return candidates, final
+}
+
+// isLastOfItsTask reports whether the task may have ended with version, although the versions in later follow it.
+// A capture that is in progress at a cancellation may be stored after the cells have released the state of the others.
+func isLastOfItsTask(version *ledgerpb.ListedVersion, later []*ledgerpb.ListedVersion) bool {
+	return !slices.ContainsFunc(later, func(other *ledgerpb.ListedVersion) bool {
+		content := other.Checkpoint.Content
+		return version.Exit != nil || other.Exit != nil || len(content.StateTree) == 0 || content.Epoch != version.Checkpoint.Content.Epoch
+	})
 }
 
 // showsEnd reports whether version was left by an attempt that has ended since the backup.
