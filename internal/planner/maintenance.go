@@ -52,6 +52,7 @@ func (m *maintenanceIndex) getNextWakeTime(now int64) int64 {
 	return min(m.nextCheckAt, now+maintenanceInterval) // Ledger time may have been set back.
 }
 
+// cordonCell commits the cordon together with the abort of every move to the cell.
 func (p *Planner) cordonCell(now int64, name string) *ledgerpb.Result {
 	cell := p.state.Cell(name)
 	if cell == nil {
@@ -59,7 +60,14 @@ func (p *Planner) cordonCell(now int64, name string) *ledgerpb.Result {
 	}
 	record := lifecycle.CopyCell(cell.Record)
 	record.Cordoned = true
-	return p.committer.CommitCell(now, record)
+	transaction := p.committer.NewTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	for task := range p.state.PeekCellTasks(cell) {
+		if task.Move.GetTarget() == name {
+			transaction.Tasks = append(transaction.Tasks, lifecycle.WithoutMove(task))
+		}
+	}
+	return p.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
 // changeMaintenance commits a cell's new windows together with the shedding that they force.
