@@ -3,29 +3,47 @@ package history
 import (
 	"fmt"
 	"strings"
-
-	"github.com/anishathalye/porcupine"
 )
 
-// newTaskModel returns the sequential specification of one task. Its state is the
-// number of revisions that have taken effect. Each revision is an operation
-// that ends when a watcher gets it, and each answered call is an operation that
-// must be explained by the state at one instant between its start and its end.
-func (t *taskChecker) newTaskModel() porcupine.Model {
-	return porcupine.Model{
-		Init: func() any { return 0 },
-		Step: func(state, input, _ any) (bool, any) {
-			revisionCount := state.(int)
-			if index, isRevision := input.(int); isRevision {
-				return index == revisionCount, revisionCount + 1
+// maxDescribedCalls bounds the calls, and the revisions, that a finding lists.
+const maxDescribedCalls = 20
+
+// hasObservedState reports whether the result of call depends on the task's revision.
+func hasObservedState(call *Call) bool {
+	return call.Code == CodeOK || call.Code == CodeNotFound || call.Code == CodeAlreadyExists
+}
+
+// isLinearizable reports whether each answered call is explained by the task's state at one instant between its
+// start and its end. The state is the number of revisions that have taken effect, each before a watcher got it.
+//
+// Whatever has ended before a call puts only a lower bound on that call's state. So
+// it is always right to choose the lowest state that explains it, and no search is needed.
+func (t *taskChecker) isLinearizable() bool {
+	states := append([]*Revision{nil}, t.Revisions...)
+	chosenStates := make([]int, len(t.Calls))
+	for callIndex, call := range t.Calls {
+		if !hasObservedState(call) {
+			continue
+		}
+		state := 0
+		for index, revision := range t.Revisions {
+			if revision.Received < call.Invoked {
+				state = index + 1
 			}
-			var current *Revision
-			if revisionCount > 0 {
-				current = t.Revisions[revisionCount-1]
+		}
+		for index, earlier := range t.Calls[:callIndex] {
+			if earlier.Returned < call.Invoked {
+				state = max(state, chosenStates[index])
 			}
-			return t.explainsCall(current, input.(*Call)), revisionCount
-		},
+		}
+		for !t.explainsCall(states[state], call) {
+			if state++; state == len(states) {
+				return false
+			}
+		}
+		chosenStates[callIndex] = state
 	}
+	return true
 }
 
 // explainsCall reports whether call may have its result while current, which is nil before the task exists, is in effect.
@@ -55,26 +73,18 @@ func (t *taskChecker) explainsCall(current *Revision, call *Call) bool {
 
 // checkLinearizability checks that all clients saw the task's revisions in one order that agrees with real time (P1).
 func (t *taskChecker) checkLinearizability() {
-	var operations []porcupine.Operation
-	var description strings.Builder
-	for _, call := range t.Calls {
-		if call.Code == CodeOK || call.Code == CodeNotFound || call.Code == CodeAlreadyExists {
-			operations = append(operations, porcupine.Operation{Input: call, Call: int64(call.Invoked), Return: int64(call.Returned)})
-		}
-	}
-	for index, revision := range t.Revisions {
-		operations = append(operations, porcupine.Operation{Input: index, Call: int64(-Never), Return: int64(revision.Received)})
-	}
-	if len(t.Calls) == 0 || porcupine.CheckOperations(t.newTaskModel(), operations) {
+	if t.isLinearizable() {
 		return
 	}
-	for _, operation := range operations[:min(len(operations), 20)] {
-		if call, isCall := operation.Input.(*Call); !isCall {
-			revision := t.Revisions[operation.Input.(int)]
-			fmt.Fprintf(&description, "; revision %d was watched at %v", revision.Revision, revision.Received)
-		} else if fmt.Fprintf(&description, "; %s from %v to %v: %s", call.Method, call.Invoked, call.Returned, call.Code); call.Reply != nil {
+	var description strings.Builder
+	for _, call := range t.Calls[:min(len(t.Calls), maxDescribedCalls)] {
+		fmt.Fprintf(&description, "; %s from %v to %v: %s", call.Method, call.Invoked, call.Returned, call.Code)
+		if call.Reply != nil {
 			fmt.Fprintf(&description, ", revision %d", call.Reply.Revision)
 		}
+	}
+	for _, revision := range t.Revisions[:min(len(t.Revisions), maxDescribedCalls)] {
+		fmt.Fprintf(&description, "; revision %d was watched at %v", revision.Revision, revision.Received)
 	}
 	t.report(RuleNotLinearizable, t.Calls[0].Invoked, "no order explains the calls%s", description.String())
 }
