@@ -83,7 +83,7 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 	}
 	var pause *history.JobEvent
 	for _, event := range task.Events {
-		if pause == nil && event.Kind == history.JobPaused && event.IsForMove && event.Cell == evacuation.Cell && event.Time >= evacuation.Start {
+		if pause == nil && event.Kind == history.JobPaused && event.IsForMove && event.Cell == evacuation.Cell && event.Time >= evacuation.Start && event.Time <= departure.Received {
 			pause = event
 		} else if pause != nil && (event.Kind == history.JobStarted || event.Kind == history.JobResumed && event.IsForMove) {
 			evacuation.MaxPauseSeconds, pause = max(evacuation.MaxPauseSeconds, round((event.Time-pause.Time).Seconds())), nil

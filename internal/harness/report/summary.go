@@ -65,7 +65,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printRow("Estimates", "%s of estimated starts were accurate; %s of rejected tasks were warned at once; %s of warnings were right",
 		formatCounted(r.AccurateEstimates), formatCounted(r.WarnedRejections), formatCounted(r.CorrectWarnings))
 	for _, step := range r.LimitSteps[:min(len(r.LimitSteps), maxPrintedLimitSteps)] {
-		if step.IsCut {
+		if step.IsCut && step.CommitMilliseconds != nil && *step.CommitMilliseconds == 0 {
+			printRow("Cut", "at %.6g s on %d cells: committed in advance, draw within the limit in %s", step.At, step.Cells, FormatMilliseconds(step.MeterMilliseconds))
+		} else if step.IsCut {
 			printRow("Cut", "at %.6g s on %d cells: commit acknowledged in %s and watched in %s, draw within the limit in %s",
 				step.At, step.Cells,
 				FormatMilliseconds(step.AcknowledgedMilliseconds), FormatMilliseconds(step.CommitMilliseconds), FormatMilliseconds(step.MeterMilliseconds))
