@@ -58,7 +58,16 @@ func (x *extractor) readLayer(ctx context.Context, archive *os.Root, source blob
 		return err
 	}
 	defer stream.Close()
-	if err := x.readEntries(ctx, verifyDigest(stream, diffID), apply); err != nil {
+	applyResolved := func(header *tar.Header, content io.Reader) (err error) {
+		if header.Name, err = resolveParent(x.root, header.Name); err == nil && header.Typeflag == tar.TypeLink {
+			header.Linkname, err = resolveParent(x.root, cleanEntryName(header.Linkname))
+		}
+		if err != nil {
+			return err
+		}
+		return apply(header, content)
+	}
+	if err := x.readEntries(ctx, verifyDigest(stream, diffID), applyResolved); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, stored)
