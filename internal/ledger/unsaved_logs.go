@@ -7,6 +7,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// MaxUnsavedLogs bounds Object.UnsavedLogs. The oldest are dropped, as a log's oldest lines are.
+const MaxUnsavedLogs = 32
+
 // HasUnsavedLogs reports whether the named cell keeps logs for object, which may be nil.
 func HasUnsavedLogs(object *ledgerpb.Object, cellName string) bool {
 	return slices.ContainsFunc(object.GetUnsavedLogs(), func(logs *ledgerpb.UnsavedLogs) bool { return logs.Cell == cellName })

@@ -226,6 +226,12 @@ func (r *logRelay) relayUnsaved(ctx context.Context, task *ledgerpb.Task, object
 		if logs.Epoch <= r.relayedUnsavedEpoch || slices.ContainsFunc(r.cursors, func(c *logCursor) bool { return c.position.Epoch > logs.Epoch }) {
 			continue
 		}
+		if index == 0 && len(unsaved) >= ledger.MaxUnsavedLogs && r.relayedUnsavedEpoch < logs.Epoch-1 {
+			r.relayedUnsavedEpoch = logs.Epoch - 1
+			if err := r.sendLoss("any logs before epoch %d that no checkpoint saved were dropped: only those of %d instances are kept", logs.Epoch, len(unsaved)); err != nil {
+				return err
+			}
+		}
 		// Saved lines come first: the cell's files were not synced, and the cursors never return to what those lack.
 		savedErr := r.relaySaved(ctx, task, object, unsaved[index+1:], logs.Epoch)
 		isRelayed, loss := r.relayFromCell(ctx, object, logs)

@@ -190,9 +190,6 @@ func (m *Manager) getObjectRetention() int64 {
 	return cmp.Or(m.state.Policy().ObjectRetention, DefaultObjectRetention)
 }
 
-// maxUnsavedLogs bounds Object.UnsavedLogs. The oldest are dropped, as a log's oldest lines are.
-const maxUnsavedLogs = 32
-
 // recordUnsavedLogs has a cell keep the logs of a program whose instance the
 // transaction ends without a final checkpoint or result. task is the new record.
 func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {

@@ -133,6 +133,6 @@ func addUnsavedLogs(object *ledgerpb.Object, epoch uint64, cell *ledgerpb.Cell) 
 	index, isNamed := slices.BinarySearchFunc(object.UnsavedLogs, epoch, func(logs *ledgerpb.UnsavedLogs, epoch uint64) int { return cmp.Compare(logs.Epoch, epoch) })
 	if !isNamed {
 		all := slices.Insert(object.UnsavedLogs, index, &ledgerpb.UnsavedLogs{Epoch: epoch, Cell: cell.Name, Incarnation: cell.Incarnation})
-		object.UnsavedLogs = all[max(0, len(all)-maxUnsavedLogs):]
+		object.UnsavedLogs = all[max(0, len(all)-ledger.MaxUnsavedLogs):]
 	}
 }
