@@ -86,7 +86,7 @@ func (c *Cell) reportCommit(j *job) {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}
 		request.IsRecoveryPoint = pending.level != levelAcknowledged
 		if pending.purpose == PurposeHandoff {
-			request.MoveAttempt = j.move.attempt
+			request.MoveAttempt, request.InputRefusal = j.move.attempt, pending.inputRefusal
 			j.move.state = moveReported
 		}
 		report.Kind = &ledgerpb.Report_Checkpoint{Checkpoint: request}

@@ -852,6 +852,15 @@ func (m *CheckpointReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.InputRefusal) > 0 {
+		i -= len(m.InputRefusal)
+		copy(dAtA[i:], m.InputRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InputRefusal)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.IsRecoveryPoint {
 		i--
 		if m.IsRecoveryPoint {
@@ -1828,6 +1837,10 @@ func (m *CheckpointReport) SizeVT() (n int) {
 	}
 	if m.IsRecoveryPoint {
 		n += 3
+	}
+	l = len(m.InputRefusal)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
@@ -3771,6 +3784,38 @@ func (m *CheckpointReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecoveryPoint = bool(v != 0)
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
