@@ -11,6 +11,8 @@
 | An unpacked input beside another tenant's reservation | Only the archive's size was reserved. | Unpacked bytes are [charged to the cell](input-cache.md). |
 
 At first all unpacked bytes needed unreserved storage. An independent test of the fix showed that an array whose reservations fill a cell then never starts.
-The size that each user of the entry has reserved for the archive now counts first.
+The size that each user of the entry has reserved for the archive now counts first. A second test showed that this is too little for a compressed archive,
+so an unpacking may also borrow from what its own tenant's unfinished tasks reserve on the cell. The cell then takes no further reservation until it fits again.
+A tenant that also fills those reservations can exceed them by that much.
 
-**Tests.** In `agent/inputs`: `TestJobsOfOneArchiveUnpackItInTheirOwnReservations`, `TestArchiveBeyondALimitIsRefused`, `TestDamagedOrAmbiguousImageIsRefused`, `TestValidImageIsFoundAndVerified` and `TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed`.
+**Tests.** In `agent/inputs`: `TestUnpackingBorrowsOnlyFromItsOwnTenant`, `TestJobsOfOneArchiveUnpackItInTheirOwnReservations`, `TestArchiveBeyondALimitIsRefused`, `TestDamagedOrAmbiguousImageIsRefused`, `TestValidImageIsFoundAndVerified` and `TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed`.

@@ -57,6 +57,12 @@ func (b inputBudget) GetUnreservedBytes() int64 {
 	return c.agent.record.StorageBytes - c.core.SumReservedBytes()
 }
 
+func (b inputBudget) GetTenantBytes(tenant string) int64 {
+	b.cell.mutex.Lock()
+	defer b.cell.mutex.Unlock()
+	return b.cell.core.SumTaskBytes(tenant)
+}
+
 // inputNetwork implements inputs.Network.
 type inputNetwork struct{ cell *cell }
 

@@ -26,6 +26,16 @@ func (c *Cell) SumReservedBytes() (byteCount int64) {
 	return byteCount
 }
 
+// SumTaskBytes returns the storage that the schedule reserves for the unfinished tasks of tenant.
+func (c *Cell) SumTaskBytes(tenant string) (byteCount int64) {
+	for _, o := range c.store.objects {
+		if record := o.record; record.GetTenant() == tenant && record.GetName() == "" && record.GetExpiresAt() == 0 {
+			byteCount += record.GetReservedBytes()
+		}
+	}
+	return byteCount
+}
+
 // GetDataBytes returns the storage that the schedule reserves for an object.
 func (c *Cell) GetDataBytes(objectID uint64) int64 {
 	return c.findObject(objectID).getRecord().GetReservedBytes()

@@ -33,6 +33,8 @@ const (
 type Budget interface {
 	// GetUnreservedBytes returns the storage that the cell's schedule leaves unreserved.
 	GetUnreservedBytes() int64
+	// GetTenantBytes returns the storage that it reserves for the unfinished tasks of tenant.
+	GetTenantBytes(tenant string) int64
 	// SetUnpackedBytes withholds byteCount from further reservations.
 	SetUnpackedBytes(byteCount int64)
 }
@@ -67,6 +69,8 @@ type entry struct {
 	isUnpacked bool
 	// archiveBytes is what each user of an unpacked entry has reserved for it, and chargedBytes its part of unpackedBytes.
 	archiveBytes, chargedBytes int64
+	// tenantBytes is what the unpacking may borrow from the reservations of its own tenant, which could otherwise fill the cell.
+	tenantBytes int64
 	// filled is not nil during an attempt to fill the entry, whose end closes it.
 	filled chan struct{}
 	// dependsOnPeer is set while that attempt waits for another cell's cache.
@@ -172,15 +176,15 @@ func (e *entry) computeCharge(userCount int, byteCount int64) int64 {
 }
 
 // beginUnpacking empties an entry that is being filled. Its content must then be paid for with chargeBytes.
-func (e *entry) beginUnpacking(archiveBytes int64) error {
+func (e *entry) beginUnpacking(tenant string, archiveBytes int64) error {
 	c := e.cache
-	unreservedBytes := c.budget.GetUnreservedBytes()
+	unreservedBytes, tenantBytes := c.budget.GetUnreservedBytes(), c.budget.GetTenantBytes(tenant)
 	err := filetree.Remove(e.directory)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.unreservedBytes = unreservedBytes
 	e.updateUse(e.userCount, 0)
-	e.isUnpacked, e.archiveBytes = true, archiveBytes
+	e.isUnpacked, e.archiveBytes, e.tenantBytes = true, archiveBytes, tenantBytes
 	return err
 }
 
@@ -189,7 +193,7 @@ func (e *entry) chargeBytes(byteCount int64) error {
 	c := e.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if addedBytes := e.computeCharge(e.userCount, e.byteCount+byteCount) - e.chargedBytes; addedBytes > 0 && c.unpackedBytes+addedBytes > c.unreservedBytes {
+	if addedBytes := e.computeCharge(e.userCount, e.byteCount+byteCount) - e.chargedBytes; addedBytes > 0 && c.unpackedBytes+addedBytes > c.unreservedBytes+e.tenantBytes {
 		return fmt.Errorf("unpacked inputs need more than the %d bytes of the cell's storage that are not reserved: %w", c.unreservedBytes, syscall.ENOSPC)
 	}
 	e.updateUse(e.userCount, e.byteCount+byteCount)

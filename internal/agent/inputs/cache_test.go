@@ -16,10 +16,13 @@ import (
 
 type testBudget struct {
 	unreservedBytes int64
+	tenantBytes     map[string]int64
 	unpackedBytes   atomic.Int64
 }
 
 func (b *testBudget) GetUnreservedBytes() int64 { return b.unreservedBytes }
+
+func (b *testBudget) GetTenantBytes(tenant string) int64 { return b.tenantBytes[tenant] }
 
 func (b *testBudget) SetUnpackedBytes(byteCount int64) { b.unpackedBytes.Store(byteCount) }
 
@@ -29,7 +32,7 @@ func TestUnpackedEntriesAreChargedOnceWhileTheyAreUsed(t *testing.T) {
 	cache, archive := NewCache(t.TempDir(), budget), buildTar(tar.Header{Name: "file", Size: fileBytes})
 	unpack := func(key string) (*entry, error) {
 		return cache.acquire(t.Context(), key, func(e *entry) error {
-			require.NoError(t, e.beginUnpacking(0))
+			require.NoError(t, e.beginUnpacking("", 0))
 			return markUnusable(t.Context(), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
 		})
 	}
@@ -140,11 +143,26 @@ func TestJobsOfOneArchiveUnpackItInTheirOwnReservations(t *testing.T) {
 						return e.userCount == 2
 					})
 				})
-				return errors.Join(e.beginUnpacking(int64(len(archive))), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
+				return errors.Join(e.beginUnpacking("", int64(len(archive))), extractTar(t.Context(), bytes.NewReader(archive), e.directory, unpackLimit{10 * fileBytes, e.chargeBytes}))
 			}); err != nil {
 				t.Errorf("on a cell without unreserved storage: %v", err)
 			}
 		})
 	}
 	jobs.Wait()
+}
+
+func TestUnpackingBorrowsOnlyFromItsOwnTenant(t *testing.T) {
+	const fileBytes = 1 << 20
+	for tenant, expected := range map[string]error{"owner": nil, "other": syscall.ENOSPC} {
+		cache := NewCache(t.TempDir(), &testBudget{tenantBytes: map[string]int64{"owner": 2 * fileBytes}})
+
+		_, err := cache.acquire(t.Context(), "key", func(e *entry) error {
+			return errors.Join(e.beginUnpacking(tenant, 1), e.chargeBytes(fileBytes), os.Mkdir(e.directory, 0o700))
+		})
+
+		if !errors.Is(err, expected) {
+			t.Errorf("tenant=%s: error = %v, expected %v", tenant, err, expected)
+		}
+	}
 }

@@ -134,7 +134,7 @@ func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledger
 			return err
 		}
 		defer archive.release()
-		if err := e.beginUnpacking(input.SizeBytes); err != nil {
+		if err := e.beginUnpacking(tenant, input.SizeBytes); err != nil {
 			return err
 		}
 		archivePath := filepath.Join(archive.directory, source.Path)
