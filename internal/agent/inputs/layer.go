@@ -31,11 +31,19 @@ func applyLayers(ctx context.Context, archive *os.Root, layers []blob, diffIDs [
 		return err
 	}
 	defer root.Close()
-	// A layer's whiteouts apply before its entries, wherever they are in it, so it is read twice.
+	// Whatever their order in a layer, replaced symlinks are removed first, then whiteouts apply, and then entries. Each step reads it.
 	remover := &extractor{root: root, limit: unpackLimit{limit.maxBytes, func(int64) error { return nil }}}
+	whiteoutReader := &extractor{root: root, limit: remover.limit}
 	writer := &extractor{root: root, limit: limit}
 	for index, layer := range layers {
-		err := remover.readLayer(ctx, archive, layer, diffIDs[index], remover.removeHiddenEntries)
+		hasWhiteout := false
+		err := remover.readLayer(ctx, archive, layer, diffIDs[index], func(header *tar.Header, _ io.Reader) error {
+			hasWhiteout = hasWhiteout || strings.HasPrefix(path.Base(header.Name), whiteoutPrefix)
+			return removeReplacedSymlink(root, header)
+		})
+		if err == nil && hasWhiteout {
+			err = whiteoutReader.readLayer(ctx, archive, blob{name: layer.name}, diffIDs[index], whiteoutReader.removeHiddenEntries)
+		}
 		if err == nil {
 			err = writer.readLayer(ctx, archive, blob{name: layer.name}, diffIDs[index], writer.extractUnlessWhiteout)
 		}
@@ -81,8 +89,16 @@ func (x *extractor) extractUnlessWhiteout(header *tar.Header, content io.Reader)
 	return x.extractEntry(header, content)
 }
 
-// removeHiddenEntries removes what a whiteout hides of the lower layers. It also removes a
-// symlink that a directory replaces, so that the whiteouts in that directory do not follow it.
+// removeReplacedSymlink removes a lower symlink with the name of header, so that no other name of its layer
+// follows it. A hard link is exempt, since it may name itself as its target.
+func removeReplacedSymlink(root *os.Root, header *tar.Header) error {
+	if _, err := root.Readlink(header.Name); err == nil && header.Typeflag != tar.TypeLink {
+		return root.Remove(header.Name)
+	}
+	return nil
+}
+
+// removeHiddenEntries removes what a whiteout hides of the lower layers.
 func (x *extractor) removeHiddenEntries(header *tar.Header, _ io.Reader) error {
 	directory, baseName := path.Dir(header.Name), path.Base(header.Name)
 	hiddenName, isWhiteout := strings.CutPrefix(baseName, whiteoutPrefix)
@@ -92,10 +108,6 @@ func (x *extractor) removeHiddenEntries(header *tar.Header, _ io.Reader) error {
 		err = x.removeChildren(directory)
 	case isWhiteout && hiddenName != "" && hiddenName != "." && hiddenName != "..":
 		err = x.root.RemoveAll(path.Join(directory, hiddenName))
-	case header.Typeflag == tar.TypeDir:
-		if _, linkErr := x.root.Readlink(header.Name); linkErr == nil {
-			err = x.root.Remove(header.Name)
-		}
 	}
 	if filetree.IsRemoved(err) {
 		return nil

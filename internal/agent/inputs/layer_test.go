@@ -76,6 +76,8 @@ func TestLayersApplyAsTheImageSpecificationDefines(t *testing.T) {
 		"file below an absolute symlink":   {"run/ var/run>/run | var/run/d/a:1 b=var/run/d/a", "b:1 run/ run/d/ run/d/a:1 var/ var/run>/run"},
 		"whiteout below absolute symlink":  {"e/a e/b f/c d>/e g>/f | d/.wh.a g/.wh..wh..opq", "d>/e e/ e/b:0 f/ g>/f"},
 		"file below a surplus parent":      {"e/ d>../../e | d/a", "d>../../e e/ e/a:0"},
+		"whiteout before its directory":    {"e/a:1 d>e | d/.wh..wh..opq d/", "d/ e/ e/a:1"},
+		"directory below a new symlink":    {"e/x>t f/ d>e | d>f d/x/", "d>f e/ e/x>t f/ f/x/"},
 		"FIFO replaces a file":             {"a:1 | a%", ""},
 		"whiteout below a lower symlink":   {"e/ d>e | d/a | d/.wh.a", "d>e e/"},
 		"whiteout precedes its layer":      {"e/a:1 d>e | d/a:2 .wh.d", "d/ d/a:2 e/ e/a:1"},
