@@ -149,7 +149,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	if task.Move != nil {
 		c.MoveCount += int(sign)
 	}
-	c.ReservedMemory += sign * task.Spec.MemoryBytes
+	c.ReservedMemory += sign * getHeldFootprint(task).Memory
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 	}

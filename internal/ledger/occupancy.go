@@ -57,6 +57,15 @@ func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
 	return timeline.Load{Memory: spec.MemoryBytes, Slots: 1}
 }
 
+// getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
+func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
+	footprint := GetInstanceFootprint(task.Spec)
+	if task.HasJobEnded {
+		footprint.Memory = 0
+	}
+	return footprint
+}
+
 // HasAdvanceReservation reports whether the task, which may be nil, has a reservation and no instance yet.
 func HasAdvanceReservation(task *ledgerpb.Task) bool {
 	return !IsStarted(task) && len(task.GetReservation()) > 0
@@ -64,7 +73,7 @@ func HasAdvanceReservation(task *ledgerpb.Task) bool {
 
 // GetOccupation returns the instance's footprint on the named cell, which is the task's cell or move target, and its interval.
 func GetOccupation(task *ledgerpb.Task, cellName string) timeline.Grant {
-	occupation, segments := timeline.Grant{End: timeline.Forever, Load: GetInstanceFootprint(task.Spec)}, task.Reservation
+	occupation, segments := timeline.Grant{End: timeline.Forever, Load: getHeldFootprint(task)}, task.Reservation
 	switch {
 	case task.Cell != cellName:
 		segments = task.Move.Reservation

@@ -49,6 +49,8 @@ type waiter struct {
 	hasDeadlineCount bool
 	// isOverdue is set once its estimated start has passed. Power is then not what it waits for, so the plan no longer counts it against others.
 	isOverdue bool
+	// isAboveQuota holds in tierOverQuota for a task that alone exceeds its tenant's quota. No other task waits behind it.
+	isAboveQuota bool
 	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
 	isRetryOptional bool
 	minRun          int16

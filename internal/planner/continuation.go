@@ -19,6 +19,10 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		_ = p.committer.CommitTasks(now, append(displaced, task)...)
 		return
 	}
+	if p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task) {
+		_ = p.committer.CommitTasks(now, task)
+		return
+	}
 	// An unreachable cell may have finished the job, and its liveness decides what happens otherwise.
 	if !lifecycle.IsConnected(p.state, task.Cell) || p.moveTask(now, old) {
 		return
@@ -51,6 +55,20 @@ func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bo
 		return false
 	}
 	p.rejectExpired(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime))
+	return true
+}
+
+// deferIfAboveQuota gives task, a new record of a deferred instance, the quota as
+// its cause if it alone exceeds that. It reports whether the decision has changed.
+func (p *Planner) deferIfAboveQuota(now int64, task *ledgerpb.Task) bool {
+	if ledger.IsAccepting(task.Decision.Outcome) || task.Move != nil || now >= lifecycle.ComputeExpiry(task) {
+		return false
+	}
+	cause, isExceeded := p.checkQuotaSize(task)
+	if !isExceeded || cause.Reason == task.Decision.Reason || p.findEvictionTime(now, task) != Never {
+		return false
+	}
+	lifecycle.DecideTask(now, task, cause)
 	return true
 }
 

@@ -189,6 +189,41 @@ func (p *Planner) findEvictionTime(now int64, task *ledgerpb.Task) int64 {
 	return time
 }
 
+// continueUntilEviction gives task, a new record of a started task that cannot finish before its scheduled eviction,
+// one uninterrupted run that ends by that eviction. It does so, and returns true, only if that extends the reservation.
+func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
+	evictionTime, reservationEnd := p.findEvictionTime(now, task), max(now, lifecycle.GetReservationEnd(task))
+	if evictionTime >= task.Spec.Deadline || lifecycle.IsImmediate(reservationEnd, evictionTime) || task.Move != nil || ledger.IsOverrunning(task) {
+		return false
+	}
+	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
+		return false
+	}
+	cell := p.fleet.cells.Get(task.Cell)
+	demand := p.newCellDemand(now, task, cell)
+	demand.End = task.Spec.Deadline
+	if runTime := evictionTime - now; runTime < demand.Work/task.Spec.Power {
+		demand.Work = task.Spec.Power * runTime
+	}
+	profile, found := p.fitProfile(now, task, cell, &demand)
+	if !found || profile[0].Start >= evictionTime {
+		return false
+	}
+	// findSaveTime sends the stop signal before the end of the reservation, so that must be its first suspension.
+	runEnd := profile[0].Start
+	for _, grant := range profile {
+		if grant.Start == runEnd {
+			runEnd = grant.End
+		}
+	}
+	if runEnd <= reservationEnd {
+		return false
+	}
+	lifecycle.ReplaceProfile(now, task, truncateProfile(profile, min(runEnd, evictionTime)))
+	lifecycle.DecideTask(now, task, lifecycle.GetCause(task))
+	return true
+}
+
 // listDueEvictions returns the next revisions of the instances that the start of the task's advance reservation evicts.
 func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
 	cell := p.state.Cell(task.Cell)

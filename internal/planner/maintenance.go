@@ -126,17 +126,39 @@ func (p *Planner) isDrainDue(now int64, cell *ledger.Cell, record *ledgerpb.Cell
 
 // isInDrainLead reports whether the drain for window has begun by time, given the cell's present jobs and data.
 func (p *Planner) isInDrainLead(time int64, cell *ledger.Cell, window *ledgerpb.MaintenanceWindow) bool {
-	transferStart := window.Start - minDrainLead - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
+	transferStart := p.estimateTransferStart(cell, window)
 	if time >= transferStart || time < transferStart-maxGracePeriod {
 		return time >= transferStart
 	}
 	p.committer.AddCost(int64(cell.TaskCount() / 4))
 	for task := range cell.StartedTasks {
-		if time >= transferStart-task.Spec.StopGracePeriod && ledger.GetOccupation(task, cell.Name).End > transferStart {
+		if isStopSignalDue(time, transferStart, cell, task) {
 			return true
 		}
 	}
 	return false
+}
+
+// estimateTransferStart returns when the cell's data must begin to leave it before window.
+func (p *Planner) estimateTransferStart(cell *ledger.Cell, window *ledgerpb.MaintenanceWindow) int64 {
+	return window.Start - minDrainLead - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
+}
+
+// isStopSignalDue reports whether the task occupies cell beyond transferStart, and has at most its grace period from time until then.
+func isStopSignalDue(time, transferStart int64, cell *ledger.Cell, task *ledgerpb.Task) bool {
+	return time >= transferStart-task.Spec.StopGracePeriod && ledger.GetOccupation(task, cell.Name).End > transferStart
+}
+
+// IsEvacuationDue reports whether a started task must leave its evacuating cell now.
+// If a maintenance is the only cause, the grace periods of other jobs do not advance its move.
+func (p *Planner) IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool {
+	if !cell.Record.DrainsForMaintenance || len(cell.Record.MaintenanceWindows) == 0 {
+		return true
+	}
+	undrained := lifecycle.CopyCell(cell.Record)
+	undrained.Draining = false
+	transferStart := p.estimateTransferStart(cell, cell.Record.MaintenanceWindows[0])
+	return ledger.MustMoveJobs(undrained) || now >= transferStart || isStopSignalDue(now, transferStart, cell, task)
 }
 
 // findDrainEnd returns when the cell starts jobs again if a maintenance drains it at start, and otherwise start.

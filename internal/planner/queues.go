@@ -159,9 +159,27 @@ func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier, isSelecte
 	}
 	p.fleet.dequeueWaiter(w)
 	p.tenants.countWaiter(w, task.Spec, -1)
-	w.tier, w.isSelected = target, isSelected
+	w.tier, w.isSelected, w.isAboveQuota = target, isSelected, false
 	p.fleet.enqueueWaiter(w, task.Spec)
 	p.tenants.countWaiter(w, task.Spec, 1)
+	p.updateAboveQuota(w, task)
+}
+
+// updateAboveQuota sets w.isAboveQuota from the present quota of the task's tenant.
+func (p *Planner) updateAboveQuota(w *waiter, task *ledgerpb.Task) {
+	if w.tier != tierOverQuota {
+		return
+	}
+	w.countOverQuota(task.Spec, -1)
+	_, w.isAboveQuota = p.checkQuotaSize(task)
+	w.countOverQuota(task.Spec, 1)
+}
+
+// countOverQuota adds sign to the tenant's overQuotaCounts, if the waiter belongs in them.
+func (w *waiter) countOverQuota(spec *ledgerpb.Spec, sign int) {
+	if w.tier == tierOverQuota && !w.isAboveQuota {
+		w.owner.overQuotaCounts[spec.Priority] += sign
+	}
 }
 
 func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
@@ -207,9 +225,7 @@ func (t *tenantIndex) countWaiter(w *waiter, spec *ledgerpb.Spec, sign int) {
 	default:
 		owner.removeDemotedWaiter(w)
 	}
-	if w.tier == tierOverQuota {
-		owner.overQuotaCounts[spec.Priority] += sign
-	}
+	w.countOverQuota(spec, sign)
 	if sign < 0 && (w.tier == tierOverQuota || !w.tier.isDemoted()) {
 		// Others may have waited only for this one.
 		t.markUnderShare(owner)
@@ -314,9 +330,13 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 	var backfill quotaBackfill
 	for w := backfill.getNextWaiter(owner); w != nil; w = backfill.getNextWaiter(owner) {
 		if !p.committer.IsWithinCostLimit() {
-			return backfill.first != nil
+			return backfill.position != nil
 		}
 		task, usage := p.state.Task(w.id), *owner
+		if p.updateAboveQuota(w, task); w.isAboveQuota && task.StartedAt != 0 {
+			backfill.ignoreWaiter(w)
+			continue
+		}
 		usage.reserved = usage.reserved.Plus(promotedLoad)
 		usage.reservedWork += promotedWork
 		target := p.findTier(task, &usage)
@@ -324,7 +344,7 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 			break
 		}
 		if target >= w.tier || !backfill.isAllowed(now, task, owner) {
-			if _, isExceeded := p.checkQuotaSize(task); isExceeded && task.StartedAt == 0 {
+			if w.isAboveQuota {
 				// The quota has been lowered, and the retry rejects the task.
 				p.setRetry(w, now)
 			}

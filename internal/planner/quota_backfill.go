@@ -17,7 +17,7 @@ type quotaBackfill struct {
 	first *ledgerpb.Task
 	// firstStart is when first can have its quota, or 0 if that is not computed yet.
 	firstStart int64
-	// lastMiss is the argument of the last skipWaiter. position is that waiter, or a later one that is no smaller.
+	// lastMiss is the argument of the last skipWaiter. position is the last waiter that was skipped or ignored.
 	lastMiss, position *waiter
 	skipCount          int
 }
@@ -27,17 +27,22 @@ func (b *quotaBackfill) getNextWaiter(owner *tenant) *waiter {
 	switch {
 	case owner.demoted == nil:
 		return nil
-	case b.first == nil:
+	case b.position == nil:
 		return owner.demoted.list.first.waiter
 	}
 	for entry := b.position.tenantEntry.next; entry != nil && b.skipCount < maxBackfillCount; entry = entry.next {
-		if w := entry.waiter; w.power < b.lastMiss.power || w.work < b.lastMiss.work {
+		if w := entry.waiter; b.lastMiss == nil || w.power < b.lastMiss.power || w.work < b.lastMiss.work {
 			return w
 		}
-		b.position = entry.waiter
-		b.skipCount++
+		b.ignoreWaiter(entry.waiter)
 	}
 	return nil
+}
+
+// ignoreWaiter leaves w in its tier, without restricting the waiters behind it.
+func (b *quotaBackfill) ignoreWaiter(w *waiter) {
+	b.position = w
+	b.skipCount++
 }
 
 // skipWaiter leaves w, the waiter of task, in its tier.

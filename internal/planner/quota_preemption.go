@@ -129,6 +129,10 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
 	lifecycle.WithdrawReservation(now, task)
+	if p.findEvictionTime(now, task) != Never {
+		// The decision's cause is the only record of a scheduled eviction.
+		blockingCause = lifecycle.GetCause(task)
+	}
 	lifecycle.DeferOrReject(now, task, blockingCause)
 	return task
 }

@@ -100,7 +100,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 	return true
 }
 
-// speedUpTask commits a profile that covers the task or finishes it earlier, and reports whether it has.
+// speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
 	if old.Move != nil || lifecycle.ComputeRemainingWork(now, old) == 0 {
 		return false
@@ -112,10 +112,13 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		return false
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
-	if !found {
+	if !found && (isCovered || !hasScheduledEviction(old)) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)
+	if !found {
+		return p.continueUntilEviction(now, task) && p.committer.CommitTasks(now, task) == nil
+	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	// A profile that only finishes earlier keeps the decision, until no change is left to report.
 	if isAsRequested := isAsRequested(now, task, profile); isAsRequested || !isCovered {

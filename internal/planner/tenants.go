@@ -74,7 +74,7 @@ type tenant struct {
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *demotedWaiters
 	isUnderShare bool
-	// overQuotaCounts counts the waiters in tierOverQuota by priority. Its last element is always 0.
+	// overQuotaCounts counts the waiters in tierOverQuota without isAboveQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// quotaHolders has the tasks from which a critical one can take quota. It is nil without a hard quota.
 	quotaHolders *btree.BTreeG[quotaHolder]

@@ -18,6 +18,7 @@ import (
 type Placer interface {
 	lifecycle.Placer
 	FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool)
+	IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool
 }
 
 // Manager starts, completes and aborts the moves of one shard.
