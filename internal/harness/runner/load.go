@@ -30,7 +30,15 @@ type load struct {
 	seeds         [2]maphash.Seed
 	// unanswered maps the scenario.TaskKey of each first submission in flight to a channel that closes at its end.
 	unanswered sync.Map
-	recent     recentSubmissions
+	// verdicts holds the approvals and denials of each task, in the scenario's order.
+	verdicts map[scenario.TaskKey][]verdictCall
+	recent   recentSubmissions
+}
+
+type verdictCall struct {
+	scheduled time.Duration
+	// answered closes at the call's end.
+	answered chan struct{}
 }
 
 type firstRequest struct {
@@ -40,7 +48,10 @@ type firstRequest struct {
 }
 
 func newLoad(r *run) *load {
-	return &load{run: r, firstRequests: map[[2]uint64]firstRequest{}, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
+	return &load{
+		run: r, firstRequests: map[[2]uint64]firstRequest{}, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()},
+		verdicts: map[scenario.TaskKey][]verdictCall{},
+	}
 }
 
 // sendEvents returns at the scenario's end. Calls still in flight then last until ctx ends.
@@ -176,13 +187,22 @@ func (l *load) sendCancel(ctx context.Context, event *scenario.Cancel) {
 	})
 }
 
+// sendApproval keeps a verdict from overtaking one with an earlier time, since the first decides the task. Those with the same time race.
 func (l *load) sendApproval(ctx context.Context, event *scenario.Approve) {
 	method := history.MethodDeny
 	if event.Approved {
 		method = history.MethodApprove
 	}
+	preceding, verdict := l.verdicts[event.TaskKey], verdictCall{event.GetTime(), make(chan struct{})}
+	l.verdicts[event.TaskKey] = append(preceding, verdict)
 	l.startCall(func() {
+		defer close(verdict.answered)
 		l.waitForFirstAnswer(event.TaskKey)
+		for _, other := range preceding {
+			if other.scheduled < verdict.scheduled {
+				<-other.answered
+			}
+		}
 		call := l.BeginCall(method, history.TaskKey(event.TaskKey), event.GetTime())
 		response, err := l.Operator.Tasks.ApproveTask(ctx,
 			&umbrav1.ApproveTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID, Approved: event.Approved})
