@@ -258,6 +258,8 @@ func (c *Cell) startInstance(j *job) {
 
 func (c *Cell) runInstance(j *job, restored *ledgerpb.Content) {
 	j.phase, j.retry = phaseRunning, backoff{}
+	// The delay of the start is now known. Until it is reported, an outage would leave the job short of its end.
+	j.progressSentAt, j.progressAt = 0, min(j.progressAt, c.now+firstProgressDelay)
 	// The first checkpoints of jobs that start together are spread over half an interval.
 	j.scheduleCheckpoint(c.now, cmp.Or(j.task.Recovery.GetLocalInterval(), j.task.CheckpointInterval), 2)
 	if j.hasUncommittedRequest() {
