@@ -19,6 +19,9 @@ const (
 	// A job resumes, up to maxResumptions times, if its last delta is not verified within handoffTimeout.
 	handoffTimeout = 500
 	maxResumptions = 2
+	// Receivers sync what the source has synced. So a replication within storeTimeFactor
+	// times the round's storeTime has not stalled, and would take as long again.
+	storeTimeFactor = 3
 	// A large pre-copy is sent and restored in parts, while the later ones are captured.
 	minPartBytes = 32 << 20
 	maxPartCount = 16
@@ -58,6 +61,8 @@ type move struct {
 	crossesTwice                bool
 	roundCount, resumptionCount int
 	roundStartedAt              int64
+	// storeTime is what the present round took until its replication, less the capture's own pause. It is 0 for a capture that sends its parts.
+	storeTime int64
 	// unsentBytes estimates what the present round must send, and lastSentBytes is what the previous one sent.
 	unsentBytes, lastSentBytes int64
 	// mayResume is set if the handoff is expected to be short, so that a long one is better repeated.
@@ -158,10 +163,14 @@ func (c *Cell) reportMoveProgress(j *job) {
 	j.wakeBy(m.progressAt)
 }
 
-// limitHandoff sets the time at which the job resumes, if the replication that it begins now is that of a handoff.
+// limitHandoff measures a round's storeTime as its replication begins, and for a handoff sets the time at which the job resumes.
 func (c *Cell) limitHandoff(j *job) {
-	if m := j.move; j.commit.purpose == PurposeHandoff && m.mayResume && m.resumptionCount < maxResumptions && j.grace == nil {
-		m.resumeAt = c.now + handoffTimeout
+	m := j.move
+	if j.commit.isPartOfMove() && j.countParts() == 1 && j.retry.failureCount == 0 {
+		m.storeTime = c.now - m.roundStartedAt - j.commit.pausedTime
+	}
+	if j.commit.purpose == PurposeHandoff && m.mayResume && m.resumptionCount < maxResumptions && j.grace == nil {
+		m.resumeAt = c.now + max(handoffTimeout, storeTimeFactor*m.storeTime)
 		j.wakeBy(m.resumeAt)
 	}
 }
@@ -179,19 +188,21 @@ func (c *Cell) completePrecopy(j *job) {
 	m, previous := j.move, j.commit
 	c.visitJob(j)
 	m.unsentBytes = estimateDirtyBytes(j, j.workDone-previous.workDone)
+	roundTime := c.now - m.roundStartedAt - previous.pausedTime
 	// Another round pauses the job as long again, for its image, and can save only the rest of this one's time.
-	isShort := c.now-m.roundStartedAt-previous.pausedTime <= max(handoffBudget, previous.pausedTime)
+	isShort := roundTime <= max(handoffBudget, previous.pausedTime)
 	isShrinking := m.roundCount == 1 && c.isConverging(j) || m.roundCount > 1 && 2*previous.bytesSent <= m.lastSentBytes
 	m.lastSentBytes = previous.bytesSent
 	m.mayResume = isShort || previous.bytesSent <= c.countLinkBytes(handoffBudget)
-	c.beginRound(j, !isShort && isShrinking && m.roundCount < maxPrecopyRounds)
+	isDiskBound := m.mayResume && roundTime-m.storeTime <= storeTimeFactor*m.storeTime
+	c.beginRound(j, !isShort && !isDiskBound && isShrinking && m.roundCount < maxPrecopyRounds)
 	j.commit.priorBytes = previous.priorBytes + previous.bytesSent
 }
 
 func (c *Cell) beginRound(j *job, isPrecopy bool) {
 	m := j.move
 	j.retry = backoff{}
-	m.roundStartedAt, m.resumeAt = c.now, 0
+	m.roundStartedAt, m.storeTime, m.resumeAt = c.now, 0, 0
 	if isPrecopy {
 		m.state = movePrecopying
 		m.roundCount++
