@@ -1,9 +1,11 @@
 package core_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -44,4 +46,22 @@ func TestJobOnSlowDiskResumesWhileItsReceiverStalls(t *testing.T) {
 
 func TestPrecopyIsRepeatedForReceiverFarSlowerThanSourceDisk(t *testing.T) {
 	startSlowDiskMove(t, 2*second).capture(core.PurposePrecopy)
+}
+
+func TestHandoffIsKeptIfOnlyTheReceiversDisksAreSlow(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Move = newMove(7)
+	h.put(task)
+	for purpose := core.PurposePrecopy; purpose == core.PurposePrecopy; {
+		purpose = h.findOperation(core.OperationCapture).Purpose
+		h.capture(purpose)
+		h.elapse(700)
+		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 1e6})
+	}
+	var err error
+	if len(takeReports(h, (*pb.Report).GetCheckpoint)) == 0 {
+		err = errors.New("the handoff was discarded, although it took no longer than each pre-copy")
+	}
+	require.ExpectedFailure(t, "slow-receivers-repeat-handoff", err)
 }
