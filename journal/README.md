@@ -126,6 +126,7 @@ These describe the commits that they name.
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
+| Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 
 ## Bugs
 
@@ -143,6 +144,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An interrupted cancellation spared a requeued task | [bug-cancellation-spares-requeued-task](bug-cancellation-spares-requeued-task.md) |
 | A cell that restarted without its sandbox or engine | [bug-cell-restarts-without-sandbox](bug-cell-restarts-without-sandbox.md) |
 | A cell that restarted without its sensor sent no data | [bug-cell-without-reading-sends-nothing](bug-cell-without-reading-sends-nothing.md) |
+| The history checker could run without bound | [bug-checker-search-is-unbounded](bug-checker-search-is-unbounded.md) |
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
@@ -162,9 +164,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Another publisher locked a cell's hardware out | [bug-displaced-publisher](bug-displaced-publisher.md) |
 | Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
+| A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
+| The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
 | Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
+| An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
@@ -175,6 +180,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
 | Cancelling a group needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
@@ -183,16 +189,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Holders of 0.1.0 stalled the jobs of upgraded cells | [bug-holders-of-earlier-release](bug-holders-of-earlier-release.md) |
 | Freed capacity stayed idle behind blocked waiters | [bug-idle-behind-blocked-waiters](bug-idle-behind-blocked-waiters.md) |
 | Idle connections blocked the job socket | [bug-idle-job-connections](bug-idle-job-connections.md) |
+| An image with a file below an absolute symlink failed its task | [bug-image-file-below-absolute-symlink](bug-image-file-below-absolute-symlink.md) |
 | Tasks went to cells that could not run them | [bug-ineligible-cells](bug-ineligible-cells.md) |
 | An instance could start in its predecessor's directory | [bug-inherited-job-directory](bug-inherited-job-directory.md) |
 | An interrupted cancellation skipped a shard | [bug-interrupted-cancellation](bug-interrupted-cancellation.md) |
 | A server led after an interrupted recovery | [bug-interrupted-recovery](bug-interrupted-recovery.md) |
 | One bad sensor value hid the cuts of all cells | [bug-invalid-telemetry-value](bug-invalid-telemetry-value.md) |
 | `umbra` did not run in an image without glibc | [bug-job-command-in-images](bug-job-command-in-images.md) |
+| A job did not run until its scheduled eviction | [bug-job-idle-before-eviction](bug-job-idle-before-eviction.md) |
 | A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
 | No watch could pass a commit of over 64 MiB | [bug-large-commit-blocks-watch](bug-large-commit-blocks-watch.md) |
 | Large specs kept a schedule from its agent, and blocked a drain | [bug-large-specs-wedge-cell](bug-large-specs-wedge-cell.md) |
+| A late capture revived a cancelled task after a restore | [bug-late-capture-revives-cancelled-task](bug-late-capture-revives-cancelled-task.md) |
 | A task whose exit was credited late could not be requeued | [bug-late-exit-cannot-be-requeued](bug-late-exit-cannot-be-requeued.md) |
+| A job that started late could not finish during an outage | [bug-late-start-not-reported](bug-late-start-not-reported.md) |
 | A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
 | A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
@@ -205,6 +215,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
 | A move kept a target that corrupted what it forwarded | [bug-move-keeps-faulty-target](bug-move-keeps-faulty-target.md) |
+| A move started a job on a cordoned cell | [bug-move-onto-cordoned-cell](bug-move-onto-cordoned-cell.md) |
+| A move to a wiped disk kept a task from finishing | [bug-move-to-wiped-disk-holds-task](bug-move-to-wiped-disk-holds-task.md) |
 | A move fenced the only instance that could run | [bug-move-without-usable-image](bug-move-without-usable-image.md) |
 | A new shard refused tenants below their quotas | [bug-new-shard-without-quota](bug-new-shard-without-quota.md) |
 | A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
@@ -223,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forked Python client returned another process's task | [bug-python-fork](bug-python-fork.md) |
 | A Python spec did not keep its arguments | [bug-python-spec-arguments](bug-python-spec-arguments.md) |
 | Sockets in flight escaped the memory limit | [bug-queued-socket-memory](bug-queued-socket-memory.md) |
+| A quota preemption erased a scheduled eviction | [bug-quota-preemption-erases-eviction](bug-quota-preemption-erases-eviction.md) |
 | Quotas and shares held back tasks that fit | [bug-quota-rejects-fitting-tasks](bug-quota-rejects-fitting-tasks.md) |
 | A raised safety share rejected waiting tasks | [bug-raised-safety-share](bug-raised-safety-share.md) |
 | A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
@@ -231,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
+| The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
 | A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
@@ -251,9 +265,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
+| Every attempt ran on the one faulty cell | [bug-retries-on-faulty-cell](bug-retries-on-faulty-cell.md) |
 | Exit code 6 invited a duplicate | [bug-retry-with-generated-id](bug-retry-with-generated-id.md) |
 | An identical retry got already_exists | [bug-retry-with-other-encoding](bug-retry-with-other-encoding.md) |
 | A replaced disk's intact copies were deleted when it returned | [bug-returning-disk](bug-returning-disk.md) |
+| A scenario's approval could overtake its earlier denial | [bug-scenario-verdicts-overtake](bug-scenario-verdicts-overtake.md) |
 | An agent that restarted twice a day never scrubbed | [bug-scrub-after-restart](bug-scrub-after-restart.md) |
 | A second restore of a backup revived revoked tokens | [bug-second-restore-revives-token](bug-second-restore-revives-token.md) |
 | A second restore took versions back | [bug-second-restore](bug-second-restore.md) |
@@ -264,6 +280,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Jobs saw each other through the files that they share | [bug-shared-inodes](bug-shared-inodes.md) |
 | A clean restart of the agent deleted logs | [bug-shutdown-deletes-logs](bug-shutdown-deletes-logs.md) |
 | The end of a signalled instance counted as a fault | [bug-signalled-exit-counts-as-fault](bug-signalled-exit-counts-as-fault.md) |
+| On slow disks, a move repeated its rounds until the failing cell died | [bug-slow-disks-repeat-handoff](bug-slow-disks-repeat-handoff.md) |
 | A slow download filled a holder's disk | [bug-slow-download-keeps-packs](bug-slow-download-keeps-packs.md) |
 | A slow move was aborted again and again | [bug-slow-move-aborted](bug-slow-move-aborted.md) |
 | Transfers failed on a slow link, or took quadratic time | [bug-slow-transfers](bug-slow-transfers.md) |
@@ -275,6 +292,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
 | A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
+| A suspended job above a lowered quota blocked its tenant | [bug-suspended-job-above-quota](bug-suspended-job-above-quota.md) |
 | Task inputs take ten times the memory that the quota counts | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
@@ -294,5 +312,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A wait returned an obsolete state, or another tenant's task | [bug-wait-returns-wrong-state](bug-wait-returns-wrong-state.md) |
 | Watches repeated changes, or could not resume | [bug-watch-cursors](bug-watch-cursors.md) |
 | A watch stalled on a follower with a failed disk | [bug-watch-stalls-on-failed-disk](bug-watch-stalls-on-failed-disk.md) |
+| A whiteout followed a symlink that its layer replaced | [bug-whiteout-follows-replaced-symlink](bug-whiteout-follows-replaced-symlink.md) |
 | Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |
 | A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |

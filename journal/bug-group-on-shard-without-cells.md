@@ -6,6 +6,6 @@
 
 **Cause:** The choice hashed over the shards that have a platform name.
 
-**Fix:** `chooseGroupShard` takes another shard if the last probe showed no cell in service. Cost: if a restore loses the pointer of such a group, later members may get the shard that the hash names.
+**Fix:** `chooseGroupShard` takes another shard unless the last probe showed a cell in service. At first a shard without any probe counted as having one, and the script still failed now and then. Cost: if a restore loses the pointer of such a group, later members may get the shard that the hash names.
 
 **Test:** `TestNewGroupAvoidsAShardWithoutCells`.

@@ -14,11 +14,14 @@ func TestNewGroupAvoidsAShardWithoutCells(t *testing.T) {
 	}{
 		"in service":     {&shardpb.QueryResult{MaxCellPower: 1}, true},
 		"without cells":  {&shardpb.QueryResult{}, false},
+		"not yet probed": {nil, false},
 		"being restored": {&shardpb.QueryResult{Reconciling: true}, true},
 	} {
 		router, groupCount := &Router{}, 0
 		router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 1})
-		router.RecordProbe(1, test.probe)
+		if test.probe != nil {
+			router.RecordProbe(1, test.probe)
+		}
 		for index := range 20 {
 			groupCount += int(router.chooseGroupShard(groupName{"tenant", fmt.Sprint(index)}, []uint32{0, 1}))
 		}

@@ -23,8 +23,8 @@ const (
 // shardHealth is what the last probe of a shard has shown.
 type shardHealth struct {
 	isAvailable atomic.Bool
-	// lacksCells is not set during a restore, whose cells are about to return.
-	lacksCells atomic.Bool
+	// hasCells is false before the first probe. It is true during a restore, whose cells are about to return.
+	hasCells atomic.Bool
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
 	ledgerTime             atomic.Int64
@@ -46,7 +46,7 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 		health.ledgerTime.Store(result.Time)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
-		health.lacksCells.Store(result.MaxCellPower == 0 && !result.Reconciling)
+		health.hasCells.Store(result.MaxCellPower > 0 || result.Reconciling)
 	}
 }
 
@@ -54,7 +54,7 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 // the choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
 func (r *Router) chooseGroupShard(group groupName, shards []uint32) uint32 {
 	hash := slot.Compute(group.tenant, group.name)
-	lacksCells := func(shard uint32) bool { return r.shardHealth[shard].lacksCells.Load() }
+	lacksCells := func(shard uint32) bool { return !r.shardHealth[shard].hasCells.Load() }
 	if lacksCells(shards[hash%len(shards)]) {
 		shards = narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), lacksCells))
 	}
