@@ -9,3 +9,5 @@
 **Fix.** Such a task adopts its outcome at `backup finish`, which is refused until the upgrade unless it is forced. Until then the task cannot be cancelled, and its outputs may be unavailable.
 
 **Test.** `TestRestoredOutcomeWaitsForVersion3`.
+
+**Second case.** A further independent test started the last server 15 s late, and lost the result of a task that was requeued after the backup. A requeue cannot be repeated before the upgrade, and the inventories were not examined again. Such an inventory is now recorded but refused, so the cell repeats it, and adoption waits for the upgrade. A finish that is forced before then still loses that result. The test is `TestInventoryWithALostRequeueIsRepeatedAfterTheUpgrade`.

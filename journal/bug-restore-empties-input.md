@@ -9,3 +9,5 @@
 **Fix.** The repetition resolves the dependencies by request ID, requeues those that the backup has as failed, and blocks the stage like any restored one. A producer whose result no cell holds runs again first. A stage whose producer has expired stays rejected. Each finished dependency costs one read of the store.
 
 **Test.** `TestStageWithALostRequeueReadsItsProducersResult`, `TestStageWithALostRequeueStaysRejectedIfItsProducerHasExpired`.
+
+**Second case.** A further independent test showed the empty input for a stage that was rejected while blocked, and whose producer had expired and been submitted again: the stage kept the old id. A stage that has never run now binds the later producer, as a requeue does. One that would have to resume stays finished if its producer and that producer's outputs have expired. The test is `TestStageWithALostRequeueDoesNotReadItsExpiredProducer`.

@@ -61,6 +61,8 @@ type Planner struct {
 	postponedUntil int64
 	// finishedTasks is the argument of the ExecuteWithFinished in progress.
 	finishedTasks map[string]*ledgerpb.Task
+	// hasDeferredRequeue is set by RepeatLostRequeue, and cleared by the inventory that follows.
+	hasDeferredRequeue bool
 
 	submissions arena.Arena[submissionBlock]
 	exits       arena.Arena[exitBlock]

@@ -13,6 +13,8 @@ import (
 
 // reconcileInventory takes what a cell knows of the lost part of the history: its limit, and its stored versions.
 func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
+	hasDeferredRequeue := p.hasDeferredRequeue
+	p.hasDeferredRequeue = false
 	if cell := p.fleet.cells.Get(cellName); cell != nil && inventory.SensedLimit != nil && p.state.IsReconciling() {
 		telemetry, limits := cell.Record.Telemetry, cell.Record.Limits
 		sensed := timeline.Load{Power: inventory.SensedLimit.Power + telemetry.GetSafetyPower(), Heat: inventory.SensedLimit.Heat + telemetry.GetSafetyHeat()}
@@ -22,6 +24,11 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 				return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 			}
 		}
+	}
+	if hasDeferredRequeue {
+		// The versions are recorded for a forced finish. The refusal makes the cell repeat its inventory.
+		p.replicas.ReconcileInventory(now, cellName, &ledgerpb.InventoryReport{Versions: inventory.Versions})
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the inventory of cell %q has data of a requeued task, and not every server is upgraded", cellName)
 	}
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
@@ -52,17 +59,30 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
 // of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
-// findFinished returns the final record of another task of its tenant, or nil.
+// findFinished returns the final record of another task of its tenant, or nil. Until every server
+// is upgraded, it instead makes the planner refuse the next inventory, which is the one that lists version.
 func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion, findFinished func(requestID string) *ledgerpb.Task) {
 	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) && version.Checkpoint.GetContent().GetEpoch() > finished.Epoch &&
-		p.state.FindTask(finished.Tenant, finished.RequestId) == nil && p.replicas.IsUpgraded() {
-		p.reopenRestoredTask(max(now, p.state.Time()), finished, findFinished)
+		p.state.FindTask(finished.Tenant, finished.RequestId) == nil {
+		if !p.replicas.IsUpgraded() {
+			p.hasDeferredRequeue = true
+			return
+		}
+		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Exit == nil, findFinished)
 	}
 }
 
 // reopenRestoredTask requeues finished, which has run since the backup, and returns its live record. Its dependencies
-// had succeeded then, so it first requeues those that the backup has as failed. It returns nil if an input has no producer.
-func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+// had succeeded then, so it first requeues those that the backup has as failed. It returns nil if an input has no producer or,
+// with needsInputs, if both the producer and its outputs have expired.
+func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+	// Request IDs that were used again can form a cycle.
+	findOtherFinished := func(requestID string) *ledgerpb.Task {
+		if requestID == finished.RequestId {
+			return nil
+		}
+		return findFinished(requestID)
+	}
 	dependencyIDs := map[string]uint64{}
 	var blockerIDs []uint64
 	for requestID := range ledger.ListDependencies(finished.Spec) {
@@ -70,12 +90,13 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, findFin
 		if dependency == nil {
 			dependency = findFinished(requestID)
 		}
-		// A later task has the request ID if the dependency has expired.
-		if dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Id >= finished.Id {
+		// A later task has the request ID if the dependency has expired. A requeue binds it only to a task that has never run.
+		if dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Id == finished.Id ||
+			dependency.Id > finished.Id && (finished.Epoch > 0 || dependency.Spec.Pipeline.GetGroup() != finished.Spec.Pipeline.GetGroup()) {
 			continue
 		}
 		if ledger.IsRequeueable(dependency) {
-			if dependency = p.reopenRestoredTask(now, dependency, findFinished); dependency == nil {
+			if dependency = p.reopenRestoredTask(now, dependency, needsInputs, findOtherFinished); dependency == nil {
 				return nil
 			}
 		}
@@ -85,12 +106,13 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, findFin
 	}
 	inputs := slices.Clone(finished.Spec.Inputs)
 	for index, input := range inputs {
-		// A task that was rejected at its submission has no ids.
-		if input.Task != "" && input.TaskId == 0 {
-			if dependencyIDs[input.Task] == 0 {
-				return nil
-			}
-			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: dependencyIDs[input.Task], Path: input.Path}
+		switch producerID := dependencyIDs[input.Task]; {
+		case input.Task == "":
+		case producerID != 0:
+			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producerID, Path: input.Path, SizeBytes: input.SizeBytes}
+		case input.TaskId == 0 || needsInputs && p.state.Object(input.TaskId) == nil:
+			// A task that was rejected at its submission has no ids.
+			return nil
 		}
 	}
 	predecessor := ledger.ReplaceSpec(finished, nil)

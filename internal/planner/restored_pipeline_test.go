@@ -49,3 +49,54 @@ func TestStageWithALostRequeueStaysRejectedIfItsProducerHasExpired(t *testing.T)
 	s.sendInventories(version)
 	s.expectStatus("consumer", pb.Status_STATUS_REJECTED)
 }
+
+func TestStageWithALostRequeueDoesNotReadItsExpiredProducer(t *testing.T) {
+	for _, isResubmitted := range []bool{true, false} {
+		s := newTestShard(t, len(restoredCells), 1)
+		expired := s.submit("producer", 100, minute, 10*hour, asProgram, dependingOn())
+		withInput := func(spec *pb.Spec) { spec.Inputs = []*pb.Input{{Task: "producer", Path: "producer"}} }
+		s.tryWithFinished(newSubmitCommand("consumer", s.newSpec(100, minute, 10_000*hour, asProgram, dependingOn(), withInput)))
+		s.execute(newResultCommand(expired, 1, s.state.Object(expired.Id).Replicas))
+		s.advance(10 * second)
+		s.expectStatus("consumer", pb.Status_STATUS_REJECTED)
+		expiry := s.planner.committer.NewTransaction(s.now)
+		expiry.Objects = []*pb.Object{{Id: expired.Id, Tenant: expired.Tenant, Deleted: true}}
+		if err := s.planner.committer.Commit(expiry); err != nil {
+			t.Fatal(err)
+		}
+		s.collectChanges()
+		delete(s.tasks, "producer")
+		if isResubmitted {
+			producer := s.submit("producer", 100, minute, 10*hour, asProgram, dependingOn())
+			s.execute(newResultCommand(producer, 0, s.state.Object(producer.Id).Replicas))
+		}
+		s.restore(minute)
+		version := newStoredCheckpoint(s.tasks["consumer"], 1, 1, 0)
+
+		s.planner.RepeatLostRequeue(s.now, s.tasks["consumer"], version, func(requestID string) *pb.Task { return s.tasks[requestID] })
+		s.sendInventories(version)
+
+		expectEqual(t, "the consumer is live", !ledger.IsFinished(s.tasks["consumer"]), isResubmitted)
+		if isResubmitted {
+			expectEqual(t, "task_id of the input", s.tasks["consumer"].Spec.Inputs[0].TaskId, s.tasks["producer"].Id)
+		}
+	}
+}
+
+func TestInventoryWithALostRequeueIsRepeatedAfterTheUpgrade(t *testing.T) {
+	s, producer, _ := newRestoredPipeline(t)
+	result := newStoredResult(producer, producer.Epoch+1, 9, 2, &pb.StoredExit{})
+	inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{result}, IsLast: true}
+	s.planner.SetUpgradeCheck(func() bool { return false })
+
+	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
+	answer := s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: restoredCells[0], Kind: &pb.Report_Inventory{Inventory: inventory}}}})
+
+	expectEqual(t, "refusal", answer.Refusal, pb.Refusal_REFUSAL_WRONG_STATE)
+	expectEqual(t, "reconciliation", s.state.Cell(restoredCells[0]).Record.Reconciliation, pb.Reconciliation_RECONCILIATION_INVENTORY_DUE)
+
+	s.planner.SetUpgradeCheck(func() bool { return true })
+	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
+	s.sendInventories(result)
+	s.expectStatus("producer", pb.Status_STATUS_SUCCEEDED)
+}
