@@ -1,0 +1,23 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestForecastCutThatIsPublishedDuringAClockErrorSurvivesTheCorrection(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	trueTime, cut, rise := s.now, s.newStep(10*second, 1300), s.newStep(minute, 2000)
+	s.advance(hour)
+	s.publish("p0-c0", 2000, cut, rise)
+
+	record := rewindCell(s.now, trueTime, s.state.Cell("p0-c0").Record)
+
+	var violation error
+	if limit := findLimit(record.Limits, cut.Start); limit.Power > cut.Power {
+		violation = fmt.Errorf("the limit at the cut is %d mW, expected at most %d", limit.Power, cut.Power)
+	}
+	require.ExpectedFailure(t, "clock-error-drops-forecast", violation)
+}
