@@ -21,3 +21,6 @@ jobs ([state first](state-first.md)). That trades a loss that takes two failures
 
 **Tests.** `planner.TestMoveFromDegradedCellSurvivesLossOfSourceAndTarget`, `TestHandoffPointIsAcknowledgedOnceItHasItsCopies` and
 `TestDegradedCellKeepsLogsOfTaskCancelledBeforeItsHandoffIsAcknowledged`. `TestMoveOfLargeStateSurvivesImmediateLossOfSourceAndTarget` is expected to fail.
+
+**Measured.** With all fixes of this release, `bench/run -s 401 evacuation-cold` takes 30.8 to 31.2 s, against 24.5 to 24.7 s at d9c0714, in three alternating runs each.
+The longest pause is 1.3 to 1.4 s instead of 0.05 s, and the host uses half as much CPU time again. The share of this fix alone was not measured.
