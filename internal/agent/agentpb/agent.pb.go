@@ -350,7 +350,7 @@ type ScheduleUpdate struct {
 	// The update replaces the whole schedule. It answers a registration, and
 	// reflects the transaction that the registration caused.
 	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	// Set in a full update. Otherwise it may be omitted when only limits and telemetry changed.
+	// Set in a full update. Otherwise it may be omitted when a publication only repeats the limits and the health.
 	Record  *ledgerpb.Cell     `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	Tasks   []*ledgerpb.Task   `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Objects []*ledgerpb.Object `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -360,7 +360,9 @@ type ScheduleUpdate struct {
 	// Set in a full update, and whenever a flag changes.
 	Flags *ScheduleFlags `protobuf:"bytes,9,opt,name=flags,proto3" json:"flags,omitempty"`
 	// The update holds only objects or tasks, which belong to the next one that is not partial.
-	Partial       bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The agent keeps these for its inventory. They may concern any task of the shard.
+	Notices       []*ledgerpb.TaskNotice `protobuf:"bytes,20,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *ScheduleUpdate) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *ScheduleUpdate) GetNotices() []*ledgerpb.TaskNotice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
 }
 
 type ScheduleFlags struct {
@@ -802,7 +811,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x19.umbra.agent.ReportResultR\aresults\x121\n" +
 	"\bredirect\x18\x04 \x01(\v2\x15.umbra.agent.RedirectR\bredirect\x12<\n" +
 	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\x12(\n" +
-	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xfe\x02\n" +
+	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xb2\x03\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -814,7 +823,8 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x12removed_object_ids\x18\b \x03(\x04R\x10removedObjectIds\x120\n" +
 	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\x12\x18\n" +
 	"\apartial\x18\n" +
-	" \x01(\bR\apartial\"@\n" +
+	" \x01(\bR\apartial\x122\n" +
+	"\anotices\x18\x14 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"@\n" +
 	"\rScheduleFlags\x12/\n" +
 	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\"k\n" +
 	"\fReportResult\x12\x12\n" +
@@ -868,7 +878,8 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*ledgerpb.Cell)(nil),           // 14: umbra.ledger.Cell
 	(*ledgerpb.Task)(nil),           // 15: umbra.ledger.Task
 	(*ledgerpb.Object)(nil),         // 16: umbra.ledger.Object
-	(ledgerpb.Refusal)(0),           // 17: umbra.ledger.Refusal
+	(*ledgerpb.TaskNotice)(nil),     // 17: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 18: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
 	12, // 0: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
@@ -882,18 +893,19 @@ var file_agent_agentpb_agent_proto_depIdxs = []int32{
 	15, // 8: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
 	16, // 9: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
 	6,  // 10: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	17, // 11: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 12: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 13: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	10, // 14: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 15: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	4,  // 16: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	11, // 17: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 11: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	18, // 12: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 13: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 14: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	10, // 15: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 16: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	4,  // 17: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	11, // 18: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }

@@ -1274,9 +1274,15 @@ type InventoryReport struct {
 	Versions []*StoredVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	IsLast   bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// The limit that the cell senses, less the safety share, and without a start. An older agent sends none.
-	SensedLimit   *LimitStep `protobuf:"bytes,3,opt,name=sensed_limit,json=sensedLimit,proto3" json:"sensed_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SensedLimit *LimitStep `protobuf:"bytes,3,opt,name=sensed_limit,json=sensedLimit,proto3" json:"sensed_limit,omitempty"`
+	// Up to 1,000 of the notices that the agent's process has received.
+	Notices []*TaskNotice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
+	// The cell's last record from before the restore, if the agent's process has one.
+	PreviousRecord *Cell `protobuf:"bytes,5,opt,name=previous_record,json=previousRecord,proto3" json:"previous_record,omitempty"`
+	// The number of cells that the shard had before the restore, or 0 if the agent's process does not know it.
+	PreviousCellCount uint32 `protobuf:"varint,6,opt,name=previous_cell_count,json=previousCellCount,proto3" json:"previous_cell_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InventoryReport) Reset() {
@@ -1330,6 +1336,99 @@ func (x *InventoryReport) GetSensedLimit() *LimitStep {
 	return nil
 }
 
+func (x *InventoryReport) GetNotices() []*TaskNotice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *InventoryReport) GetPreviousRecord() *Cell {
+	if x != nil {
+		return x.PreviousRecord
+	}
+	return nil
+}
+
+func (x *InventoryReport) GetPreviousCellCount() uint32 {
+	if x != nil {
+		return x.PreviousCellCount
+	}
+	return 0
+}
+
+// TaskNotice is a committed cancellation or update. Neither leaves data on a disk, so some cells keep a notice for a restore.
+type TaskNotice struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TaskId uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	// A digest of the tenant and the request ID. Another shard issues the same ids.
+	RequestDigest uint64 `protobuf:"fixed64,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	// The sequence of the transaction.
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The values after an update; nil for a cancellation.
+	Amendment     *Amendment `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskNotice) Reset() {
+	*x = TaskNotice{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskNotice) ProtoMessage() {}
+
+func (x *TaskNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
+func (*TaskNotice) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TaskNotice) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+func (x *TaskNotice) GetRequestDigest() uint64 {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return 0
+}
+
+func (x *TaskNotice) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TaskNotice) GetAmendment() *Amendment {
+	if x != nil {
+		return x.Amendment
+	}
+	return nil
+}
+
 // StoredVersion is one version of an object, with the labels that were stored with it.
 type StoredVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1341,14 +1440,16 @@ type StoredVersion struct {
 	Tenant    string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// How the job ended, if the version is a result. Nil if an agent that did not record that has captured it.
-	Exit          *StoredExit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exit *StoredExit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
+	// The highest Input.task_id with which the instance ran. 0 without one, or if an agent that did not record it has captured the version.
+	LastProducerId uint64 `protobuf:"varint,6,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1461,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1474,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1411,6 +1512,13 @@ func (x *StoredVersion) GetExit() *StoredExit {
 	return nil
 }
 
+func (x *StoredVersion) GetLastProducerId() uint64 {
+	if x != nil {
+		return x.LastProducerId
+	}
+	return 0
+}
+
 // StoredExit has the fields of an ExitReport that are stored with its result.
 type StoredExit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1423,7 +1531,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1543,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1556,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1482,7 +1590,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1602,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1615,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1523,14 +1631,15 @@ type ListedVersion struct {
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Exit       *StoredExit            `protobuf:"bytes,2,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Only cell and incarnation.
-	Holders       []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holders        []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	LastProducerId uint64     `protobuf:"varint,4,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1651,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1664,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -1577,6 +1686,13 @@ func (x *ListedVersion) GetHolders() []*Replica {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ListedVersion) GetLastProducerId() uint64 {
+	if x != nil {
+		return x.LastProducerId
+	}
+	return 0
 }
 
 var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
@@ -1672,11 +1788,20 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCell\"\x9f\x01\n" +
+	"failedCell\"\xc0\x02\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +
-	"\fsensed_limit\x18\x03 \x01(\v2\x17.umbra.ledger.LimitStepR\vsensedLimit\"\xcb\x01\n" +
+	"\fsensed_limit\x18\x03 \x01(\v2\x17.umbra.ledger.LimitStepR\vsensedLimit\x122\n" +
+	"\anotices\x18\x04 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12;\n" +
+	"\x0fprevious_record\x18\x05 \x01(\v2\x12.umbra.ledger.CellR\x0epreviousRecord\x12.\n" +
+	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\"\x9f\x01\n" +
+	"\n" +
+	"TaskNotice\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
+	"\x0erequest_digest\x18\x02 \x01(\x06R\rrequestDigest\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x125\n" +
+	"\tamendment\x18\x04 \x01(\v2\x17.umbra.ledger.AmendmentR\tamendment\"\xf5\x01\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -1685,20 +1810,22 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12,\n" +
-	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\"`\n" +
+	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12(\n" +
+	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\"`\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
 	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"I\n" +
 	"\x0eListedVersions\x127\n" +
-	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\"\xa8\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\"\xd2\x01\n" +
 	"\rListedVersion\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
 	"checkpoint\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12/\n" +
-	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholdersB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholders\x12(\n" +
+	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerIdB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_report_proto_rawDescOnce sync.Once
@@ -1712,7 +1839,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -1731,19 +1858,22 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*CopyReport)(nil),           // 14: umbra.ledger.CopyReport
 	(*ReplicaFailureReport)(nil), // 15: umbra.ledger.ReplicaFailureReport
 	(*InventoryReport)(nil),      // 16: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 17: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 18: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 19: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 20: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 21: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 22: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 23: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 24: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 25: umbra.ledger.LimitStep
-	(*Replica)(nil),              // 26: umbra.ledger.Replica
+	(*TaskNotice)(nil),           // 17: umbra.ledger.TaskNotice
+	(*StoredVersion)(nil),        // 18: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 19: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 20: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 21: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 22: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 23: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 24: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 25: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 26: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 27: umbra.ledger.Cell
+	(*Amendment)(nil),            // 28: umbra.ledger.Amendment
+	(*Replica)(nil),              // 29: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	21, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	22, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
@@ -1762,29 +1892,32 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 16: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 17: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 18: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	22, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
 	9,  // 20: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	23, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	24, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 22: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	22, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	23, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
 	9,  // 24: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	24, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	23, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	25, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	24, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 27: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 28: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	17, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	25, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	22, // 31: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 32: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	20, // 33: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	22, // 34: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 35: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	26, // 36: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	26, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	17, // 31: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	27, // 32: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	28, // 33: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	23, // 34: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	19, // 35: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	21, // 36: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	23, // 37: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	19, // 38: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	29, // 39: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1814,7 +1947,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,9 @@ type RenewRequest struct {
 	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The authorities that the node trusts now.
 	AuthoritiesPem string `protobuf:"bytes,2,opt,name=authorities_pem,json=authoritiesPem,proto3" json:"authorities_pem,omitempty"`
+	// As in the node's last Enrollment. A server that was restored from a backup may lack some.
+	RevokedNodes   map[string]uint64 `protobuf:"bytes,3,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RevocationsMac []byte            `protobuf:"bytes,4,opt,name=revocations_mac,json=revocationsMac,proto3" json:"revocations_mac,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -123,6 +126,20 @@ func (x *RenewRequest) GetAuthoritiesPem() string {
 	return ""
 }
 
+func (x *RenewRequest) GetRevokedNodes() map[string]uint64 {
+	if x != nil {
+		return x.RevokedNodes
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetRevocationsMac() []byte {
+	if x != nil {
+		return x.RevocationsMac
+	}
+	return nil
+}
+
 type Enrollment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the node is to keep its certificate.
@@ -133,9 +150,11 @@ type Enrollment struct {
 	// Only for a server that joins.
 	Directory *directorypb.Directory `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
 	// As in the directory.
-	RevokedNodes  map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNodes map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Proves to a server that revoked_nodes is from a server. An earlier release sends none.
+	RevocationsMac []byte `protobuf:"bytes,7,opt,name=revocations_mac,json=revocationsMac,proto3" json:"revocations_mac,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Enrollment) Reset() {
@@ -210,6 +229,13 @@ func (x *Enrollment) GetRevokedNodes() map[string]uint64 {
 	return nil
 }
 
+func (x *Enrollment) GetRevocationsMac() []byte {
+	if x != nil {
+		return x.RevocationsMac
+	}
+	return nil
+}
+
 var File_cluster_enroll_enrollpb_enroll_proto protoreflect.FileDescriptor
 
 const file_cluster_enroll_enrollpb_enroll_proto_rawDesc = "" +
@@ -217,11 +243,16 @@ const file_cluster_enroll_enrollpb_enroll_proto_rawDesc = "" +
 	"$cluster/enroll/enrollpb/enroll.proto\x12\fumbra.enroll\x1a-cluster/directory/directorypb/directory.proto\",\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"V\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\"\x93\x02\n" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
-	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\"\xff\x02\n" +
+	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\x12Q\n" +
+	"\rrevoked_nodes\x18\x03 \x03(\v2,.umbra.enroll.RenewRequest.RevokedNodesEntryR\frevokedNodes\x12'\n" +
+	"\x0frevocations_mac\x18\x04 \x01(\fR\x0erevocationsMac\x1a?\n" +
+	"\x11RevokedNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x03\n" +
 	"\n" +
 	"Enrollment\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\x12'\n" +
@@ -229,7 +260,8 @@ const file_cluster_enroll_enrollpb_enroll_proto_rawDesc = "" +
 	"\x10server_addresses\x18\x03 \x03(\tR\x0fserverAddresses\x12(\n" +
 	"\x10token_public_key\x18\x04 \x01(\fR\x0etokenPublicKey\x128\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x12O\n" +
-	"\rrevoked_nodes\x18\x06 \x03(\v2*.umbra.enroll.Enrollment.RevokedNodesEntryR\frevokedNodes\x1a?\n" +
+	"\rrevoked_nodes\x18\x06 \x03(\v2*.umbra.enroll.Enrollment.RevokedNodesEntryR\frevokedNodes\x12'\n" +
+	"\x0frevocations_mac\x18\a \x01(\fR\x0erevocationsMac\x1a?\n" +
 	"\x11RevokedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x8b\x01\n" +
@@ -249,26 +281,28 @@ func file_cluster_enroll_enrollpb_enroll_proto_rawDescGZIP() []byte {
 	return file_cluster_enroll_enrollpb_enroll_proto_rawDescData
 }
 
-var file_cluster_enroll_enrollpb_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cluster_enroll_enrollpb_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cluster_enroll_enrollpb_enroll_proto_goTypes = []any{
 	(*JoinRequest)(nil),           // 0: umbra.enroll.JoinRequest
 	(*RenewRequest)(nil),          // 1: umbra.enroll.RenewRequest
 	(*Enrollment)(nil),            // 2: umbra.enroll.Enrollment
-	nil,                           // 3: umbra.enroll.Enrollment.RevokedNodesEntry
-	(*directorypb.Directory)(nil), // 4: umbra.directory.Directory
+	nil,                           // 3: umbra.enroll.RenewRequest.RevokedNodesEntry
+	nil,                           // 4: umbra.enroll.Enrollment.RevokedNodesEntry
+	(*directorypb.Directory)(nil), // 5: umbra.directory.Directory
 }
 var file_cluster_enroll_enrollpb_enroll_proto_depIdxs = []int32{
-	4, // 0: umbra.enroll.Enrollment.directory:type_name -> umbra.directory.Directory
-	3, // 1: umbra.enroll.Enrollment.revoked_nodes:type_name -> umbra.enroll.Enrollment.RevokedNodesEntry
-	0, // 2: umbra.enroll.EnrollService.Join:input_type -> umbra.enroll.JoinRequest
-	1, // 3: umbra.enroll.EnrollService.Renew:input_type -> umbra.enroll.RenewRequest
-	2, // 4: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Enrollment
-	2, // 5: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Enrollment
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: umbra.enroll.RenewRequest.revoked_nodes:type_name -> umbra.enroll.RenewRequest.RevokedNodesEntry
+	5, // 1: umbra.enroll.Enrollment.directory:type_name -> umbra.directory.Directory
+	4, // 2: umbra.enroll.Enrollment.revoked_nodes:type_name -> umbra.enroll.Enrollment.RevokedNodesEntry
+	0, // 3: umbra.enroll.EnrollService.Join:input_type -> umbra.enroll.JoinRequest
+	1, // 4: umbra.enroll.EnrollService.Renew:input_type -> umbra.enroll.RenewRequest
+	2, // 5: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Enrollment
+	2, // 6: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Enrollment
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_cluster_enroll_enrollpb_enroll_proto_init() }
@@ -282,7 +316,7 @@ func file_cluster_enroll_enrollpb_enroll_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_enroll_enrollpb_enroll_proto_rawDesc), len(file_cluster_enroll_enrollpb_enroll_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
