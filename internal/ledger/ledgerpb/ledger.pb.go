@@ -1331,7 +1331,9 @@ type Task struct {
 	// The instance's job has ended, and its result is being stored. It needs no more power, so it is neither moved, deferred nor rejected.
 	HasJobEnded bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	// The time from finished_at to the transaction that finished the task, from which its retention counts.
-	FinishDelay   int64 `protobuf:"varint,120,opt,name=finish_delay,json=finishDelay,proto3" json:"finish_delay,omitempty"`
+	FinishDelay int64 `protobuf:"varint,120,opt,name=finish_delay,json=finishDelay,proto3" json:"finish_delay,omitempty"`
+	// The tasks to whose reserved windows the instance has yielded its footprint. Empty before version 3 of the directory.
+	EvictorIds    []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1632,13 @@ func (x *Task) GetFinishDelay() int64 {
 		return x.FinishDelay
 	}
 	return 0
+}
+
+func (x *Task) GetEvictorIds() []uint64 {
+	if x != nil {
+		return x.EvictorIds
+	}
+	return nil
 }
 
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
@@ -1950,8 +1959,10 @@ type Restart struct {
 	// The task is not placed before this time.
 	NotBefore int64 `protobuf:"varint,2,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	// The cell of the last fault. The task does not return there before avoid_until.
-	Cell          string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
-	AvoidUntil    int64  `protobuf:"varint,4,opt,name=avoid_until,json=avoidUntil,proto3" json:"avoid_until,omitempty"`
+	Cell       string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	AvoidUntil int64  `protobuf:"varint,4,opt,name=avoid_until,json=avoidUntil,proto3" json:"avoid_until,omitempty"`
+	// The cells of the latest failed attempts, which the task avoids for as long. Empty before version 3 of the directory.
+	FailedCells   []string `protobuf:"bytes,5,rep,name=failed_cells,json=failedCells,proto3" json:"failed_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2023,13 @@ func (x *Restart) GetAvoidUntil() int64 {
 		return x.AvoidUntil
 	}
 	return 0
+}
+
+func (x *Restart) GetFailedCells() []string {
+	if x != nil {
+		return x.FailedCells
+	}
+	return nil
 }
 
 // Decision is the committed answer. Quantities are in the units of this file.
@@ -3502,8 +3520,16 @@ type Telemetry struct {
 	// By how much safety_power and safety_heat exceed their lowest values under the present ratings.
 	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
 	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The publishers that have lost the cell and may take it back.
+	FormerPublishers []*FormerPublisher `protobuf:"bytes,70,rep,name=former_publishers,json=formerPublishers,proto3" json:"former_publishers,omitempty"`
+	// The publisher's tenure is published_at - bound_at. Both are 0 before version 3 of the directory.
+	BoundAt     int64 `protobuf:"varint,71,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
+	PublishedAt int64 `protobuf:"varint,72,opt,name=published_at,json=publishedAt,proto3" json:"published_at,omitempty"`
+	// If the forecast had only future steps, and the observation was below a step of an earlier
+	// forecast that had begun: that step, and then the forecast as it was published.
+	ContradictedForecast []*LimitStep `protobuf:"bytes,73,rep,name=contradicted_forecast,json=contradictedForecast,proto3" json:"contradicted_forecast,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -3676,6 +3702,88 @@ func (x *Telemetry) GetExtraSafetyHeat() int64 {
 	return 0
 }
 
+func (x *Telemetry) GetFormerPublishers() []*FormerPublisher {
+	if x != nil {
+		return x.FormerPublishers
+	}
+	return nil
+}
+
+func (x *Telemetry) GetBoundAt() int64 {
+	if x != nil {
+		return x.BoundAt
+	}
+	return 0
+}
+
+func (x *Telemetry) GetPublishedAt() int64 {
+	if x != nil {
+		return x.PublishedAt
+	}
+	return 0
+}
+
+func (x *Telemetry) GetContradictedForecast() []*LimitStep {
+	if x != nil {
+		return x.ContradictedForecast
+	}
+	return nil
+}
+
+// FormerPublisher is a publisher to which a cell was bound.
+type FormerPublisher struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For how long it has published the cell.
+	Tenure        int64 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPublisher) Reset() {
+	*x = FormerPublisher{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPublisher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPublisher) ProtoMessage() {}
+
+func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
+func (*FormerPublisher) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FormerPublisher) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerPublisher) GetTenure() int64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
 // LimitStep holds from start until the next step.
 type LimitStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3688,7 +3796,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3808,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3821,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -3769,7 +3877,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3889,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3902,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -3903,7 +4011,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4023,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4036,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -3978,7 +4086,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4098,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4111,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Quota) GetTenant() string {
@@ -4076,7 +4184,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4196,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4209,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Setting) GetKey() string {
@@ -4139,7 +4247,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4259,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4272,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4303,7 +4411,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\x96\v\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xb8\v\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4352,7 +4460,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vrequeued_at\x18R \x01(\x03R\n" +
 	"requeuedAt\x12\"\n" +
 	"\rhas_job_ended\x18n \x01(\bR\vhasJobEnded\x12!\n" +
-	"\ffinish_delay\x18x \x01(\x03R\vfinishDelayB\f\n" +
+	"\ffinish_delay\x18x \x01(\x03R\vfinishDelay\x12 \n" +
+	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
+	"evictorIdsB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -4378,14 +4488,15 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12#\n" +
 	"\rsystem_digest\x18\x03 \x01(\x06R\fsystemDigest\x12!\n" +
 	"\fcpu_features\x18\x04 \x03(\tR\vcpuFeatures\x12 \n" +
-	"\vexecutables\x18\x05 \x03(\x06R\vexecutables\"s\n" +
+	"\vexecutables\x18\x05 \x03(\x06R\vexecutables\"\x96\x01\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
 	"not_before\x18\x02 \x01(\x03R\tnotBefore\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
-	"avoidUntil\"\x8b\x05\n" +
+	"avoidUntil\x12!\n" +
+	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\"\x8b\x05\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -4538,7 +4649,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xf8\x05\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xd0\a\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4567,7 +4678,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x121\n" +
 	"\x14displaced_publishers\x184 \x03(\tR\x13displacedPublishers\x12,\n" +
 	"\x12extra_safety_power\x18< \x01(\x03R\x10extraSafetyPower\x12*\n" +
-	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\"K\n" +
+	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\x12J\n" +
+	"\x11former_publishers\x18F \x03(\v2\x1d.umbra.ledger.FormerPublisherR\x10formerPublishers\x12\x19\n" +
+	"\bbound_at\x18G \x01(\x03R\aboundAt\x12!\n" +
+	"\fpublished_at\x18H \x01(\x03R\vpublishedAt\x12L\n" +
+	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\"=\n" +
+	"\x0fFormerPublisher\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenure\x18\x02 \x01(\x03R\x06tenure\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
@@ -4648,7 +4766,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -4684,42 +4802,43 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*MaintenanceWindow)(nil), // 31: umbra.ledger.MaintenanceWindow
 	(*Agent)(nil),             // 32: umbra.ledger.Agent
 	(*Telemetry)(nil),         // 33: umbra.ledger.Telemetry
-	(*LimitStep)(nil),         // 34: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 35: umbra.ledger.Policy
-	(*Expiry)(nil),            // 36: umbra.ledger.Expiry
-	(*Quota)(nil),             // 37: umbra.ledger.Quota
-	(*Setting)(nil),           // 38: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 39: umbra.ledger.AuditRecord
-	nil,                       // 40: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 41: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 42: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 43: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 44: umbra.v1.ArrayElement
-	(v1.Outcome)(0),           // 45: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 46: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 47: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 48: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 49: umbra.v1.Output
+	(*FormerPublisher)(nil),   // 34: umbra.ledger.FormerPublisher
+	(*LimitStep)(nil),         // 35: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 36: umbra.ledger.Policy
+	(*Expiry)(nil),            // 37: umbra.ledger.Expiry
+	(*Quota)(nil),             // 38: umbra.ledger.Quota
+	(*Setting)(nil),           // 39: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 40: umbra.ledger.AuditRecord
+	nil,                       // 41: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 42: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 43: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 44: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 45: umbra.v1.ArrayElement
+	(v1.Outcome)(0),           // 46: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 47: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 48: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 49: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 50: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	14, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
 	28, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	25, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	37, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	38, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	35, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	39, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	38, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	39, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	36, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	40, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	14, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	41, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	40, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	42, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	41, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	10, // 10: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	42, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	43, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	43, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	44, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	9,  // 13: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	6,  // 14: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	44, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	45, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 16: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	41, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	42, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	0,  // 18: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 19: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 20: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
@@ -4734,16 +4853,16 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	12, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	23, // 30: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
 	22, // 31: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	45, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	46, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	47, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	46, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	47, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	48, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
 	21, // 35: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	48, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	49, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
 	17, // 37: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
 	22, // 38: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	49, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	50, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
 	13, // 40: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	46, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	47, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
 	22, // 42: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
 	27, // 43: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
 	26, // 44: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
@@ -4752,20 +4871,22 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	32, // 47: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
 	3,  // 48: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
 	33, // 49: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	34, // 50: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	35, // 50: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
 	2,  // 51: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
 	29, // 52: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
 	30, // 53: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
 	31, // 54: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
 	32, // 55: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
 	18, // 56: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	37, // 57: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	37, // 58: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	34, // 57: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	35, // 58: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	38, // 59: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	38, // 60: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -4780,7 +4901,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.RequeueCount = task.RequeueCount
 	next.RequeuedAt = task.RequeuedAt
 	next.HasJobEnded = task.HasJobEnded
+	next.EvictorIds = task.EvictorIds
 	return next
 }
 
