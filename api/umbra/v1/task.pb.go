@@ -1377,15 +1377,17 @@ func (x *Suggestion) GetDeadline() *timestamppb.Timestamp {
 
 // Decision is a committed answer to a task. Versions count from 1 without gaps.
 type Decision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Outcome       Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=umbra.v1.Outcome" json:"outcome,omitempty"`
-	DecidedAt     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
-	Reason        *Reason                `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Window        *Window                `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
-	Changes       []*Change              `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
-	Suggestion    *Suggestion            `protobuf:"bytes,7,opt,name=suggestion,proto3" json:"suggestion,omitempty"`
-	Cell          string                 `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Outcome    Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=umbra.v1.Outcome" json:"outcome,omitempty"`
+	DecidedAt  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
+	Reason     *Reason                `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Window     *Window                `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	Changes    []*Change              `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Suggestion *Suggestion            `protobuf:"bytes,7,opt,name=suggestion,proto3" json:"suggestion,omitempty"`
+	Cell       string                 `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Set in the decision that an approval or a denial caused.
+	Verdict       *Verdict `protobuf:"bytes,9,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1476,13 @@ func (x *Decision) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *Decision) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
 }
 
 // Segment is a constant reservation over [start, end).
@@ -2202,7 +2211,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"Suggestion\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x126\n" +
-	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"\xd6\x02\n" +
+	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"\x83\x03\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x129\n" +
@@ -2214,7 +2223,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
 	"suggestion\x18\a \x01(\v2\x14.umbra.v1.SuggestionR\n" +
 	"suggestion\x12\x12\n" +
-	"\x04cell\x18\b \x01(\tR\x04cell\"\xa9\x01\n" +
+	"\x04cell\x18\b \x01(\tR\x04cell\x12+\n" +
+	"\averdict\x18\t \x01(\v2\x11.umbra.v1.VerdictR\averdict\"\xa9\x01\n" +
 	"\aSegment\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1f\n" +
@@ -2439,37 +2449,38 @@ var file_umbra_v1_task_proto_depIdxs = []int32{
 	14, // 25: umbra.v1.Decision.window:type_name -> umbra.v1.Window
 	15, // 26: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
 	16, // 27: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	27, // 28: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	27, // 29: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	27, // 30: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	20, // 31: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	27, // 32: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	18, // 33: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 34: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	17, // 35: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 36: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	27, // 37: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	27, // 38: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	27, // 39: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	18, // 40: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	19, // 41: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	26, // 42: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	21, // 43: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 44: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	19, // 45: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	26, // 46: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	26, // 47: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	26, // 48: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	26, // 49: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	26, // 50: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	26, // 51: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	12, // 52: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	27, // 53: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	12, // 28: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	27, // 29: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	27, // 30: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	27, // 31: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	20, // 32: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	27, // 33: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	18, // 34: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	2,  // 35: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	17, // 36: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 37: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	27, // 38: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	27, // 39: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	27, // 40: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	18, // 41: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	19, // 42: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	26, // 43: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	21, // 44: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 45: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	19, // 46: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	26, // 47: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	26, // 48: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	26, // 49: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	26, // 50: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	26, // 51: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	26, // 52: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	12, // 53: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	27, // 54: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }

@@ -143,6 +143,8 @@ type Command struct {
 	ReadSequence *uint64 `protobuf:"varint,30,opt,name=read_sequence,json=readSequence,proto3,oneof" json:"read_sequence,omitempty"`
 	// If set, the command is refused if an earlier attempt of this call found no task.
 	TaskCall *TaskCall `protobuf:"bytes,32,opt,name=task_call,json=taskCall,proto3" json:"task_call,omitempty"`
+	// With set_quota, the tenant's tasks that are not critical lose their reservations until it is within the new share.
+	ReclaimsQuota bool `protobuf:"varint,120,opt,name=reclaims_quota,json=reclaimsQuota,proto3" json:"reclaims_quota,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -220,6 +222,13 @@ func (x *Command) GetTaskCall() *TaskCall {
 		return x.TaskCall
 	}
 	return nil
+}
+
+func (x *Command) GetReclaimsQuota() bool {
+	if x != nil {
+		return x.ReclaimsQuota
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -676,7 +685,11 @@ type SubmitCommand struct {
 	// If not 0, a new request is refused from this time on, because its inputs may no longer be pinned.
 	SubmissionDeadline int64 `protobuf:"varint,50,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
 	// The shard that decides the task's group.
-	GroupOwner    *uint32 `protobuf:"varint,80,opt,name=group_owner,json=groupOwner,proto3,oneof" json:"group_owner,omitempty"`
+	GroupOwner *uint32 `protobuf:"varint,80,opt,name=group_owner,json=groupOwner,proto3,oneof" json:"group_owner,omitempty"`
+	// With has_owner, that of the record which names the owner.
+	Ownership *Ownership `protobuf:"bytes,120,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	// The command passes the request ID from this shard to forward_to.
+	IsTransfer    bool `protobuf:"varint,121,opt,name=is_transfer,json=isTransfer,proto3" json:"is_transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +792,20 @@ func (x *SubmitCommand) GetGroupOwner() uint32 {
 		return *x.GroupOwner
 	}
 	return 0
+}
+
+func (x *SubmitCommand) GetOwnership() *Ownership {
+	if x != nil {
+		return x.Ownership
+	}
+	return nil
+}
+
+func (x *SubmitCommand) GetIsTransfer() bool {
+	if x != nil {
+		return x.IsTransfer
+	}
+	return false
 }
 
 // CancelTasksCommand begins a cancellation, unless the setting of its call exists.
@@ -1710,12 +1737,13 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xbe\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xe5\n" +
 	"\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
-	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x125\n" +
+	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x12%\n" +
+	"\x0ereclaims_quota\x18x \x01(\bR\rreclaimsQuota\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -1749,7 +1777,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xba\x03\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x92\x04\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1764,7 +1792,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwner\x12/\n" +
 	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\x12$\n" +
 	"\vgroup_owner\x18P \x01(\rH\x02R\n" +
-	"groupOwner\x88\x01\x01B\r\n" +
+	"groupOwner\x88\x01\x01\x125\n" +
+	"\townership\x18x \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12\x1f\n" +
+	"\vis_transfer\x18y \x01(\bR\n" +
+	"isTransferB\r\n" +
 	"\v_forward_toB\x0e\n" +
 	"\f_overflow_toB\x0e\n" +
 	"\f_group_owner\"m\n" +
@@ -1889,16 +1920,17 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*Registration)(nil),         // 22: umbra.ledger.Registration
 	(*Report)(nil),               // 23: umbra.ledger.Report
 	(*Spec)(nil),                 // 24: umbra.ledger.Spec
-	(*Cancellation)(nil),         // 25: umbra.ledger.Cancellation
-	(*Amendment)(nil),            // 26: umbra.ledger.Amendment
-	(*Telemetry)(nil),            // 27: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 28: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 29: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 30: umbra.ledger.Setting
-	(*Content)(nil),              // 31: umbra.ledger.Content
-	(*Receipt)(nil),              // 32: umbra.ledger.Receipt
-	(*Task)(nil),                 // 33: umbra.ledger.Task
-	(*Object)(nil),               // 34: umbra.ledger.Object
+	(*Ownership)(nil),            // 25: umbra.ledger.Ownership
+	(*Cancellation)(nil),         // 26: umbra.ledger.Cancellation
+	(*Amendment)(nil),            // 27: umbra.ledger.Amendment
+	(*Telemetry)(nil),            // 28: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 29: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 30: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 31: umbra.ledger.Setting
+	(*Content)(nil),              // 32: umbra.ledger.Content
+	(*Receipt)(nil),              // 33: umbra.ledger.Receipt
+	(*Task)(nil),                 // 34: umbra.ledger.Task
+	(*Object)(nil),               // 35: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
@@ -1923,28 +1955,29 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	6,  // 19: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
 	11, // 20: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
 	24, // 21: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	25, // 22: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
-	3,  // 23: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	26, // 24: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
-	3,  // 25: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	9,  // 26: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	27, // 27: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	28, // 28: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	29, // 29: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	30, // 30: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	16, // 31: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	17, // 32: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	15, // 33: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	31, // 34: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	32, // 35: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 36: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	33, // 37: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	34, // 38: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 22: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	26, // 23: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	3,  // 24: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
+	27, // 25: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	3,  // 26: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 27: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	28, // 28: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	29, // 29: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	30, // 30: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	31, // 31: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 32: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 33: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 34: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	32, // 35: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	33, // 36: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 37: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	34, // 38: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	35, // 39: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }

@@ -1143,6 +1143,61 @@ func (x *Usage) GetInputBytes() int64 {
 	return 0
 }
 
+// Ownership orders the records that name an owner of one request ID, by claimed_at and then by transfer_count.
+type Ownership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the home first chose an owner. The request ID gets a later time if it is used again after its expiry.
+	ClaimedAt int64 `protobuf:"varint,1,opt,name=claimed_at,json=claimedAt,proto3" json:"claimed_at,omitempty"`
+	// How often an owner without a task has passed the request ID on.
+	TransferCount uint64 `protobuf:"varint,2,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ownership) Reset() {
+	*x = Ownership{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ownership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ownership) ProtoMessage() {}
+
+func (x *Ownership) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
+func (*Ownership) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Ownership) GetClaimedAt() int64 {
+	if x != nil {
+		return x.ClaimedAt
+	}
+	return 0
+}
+
+func (x *Ownership) GetTransferCount() uint64 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
 // Verdict is an approver's answer.
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1155,7 +1210,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1222,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1235,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1217,7 +1272,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1284,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1297,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetStart() int64 {
@@ -1332,6 +1387,8 @@ type Task struct {
 	HasJobEnded bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	// The time from finished_at to the transaction that finished the task, from which its retention counts.
 	FinishDelay int64 `protobuf:"varint,120,opt,name=finish_delay,json=finishDelay,proto3" json:"finish_delay,omitempty"`
+	// Set in a pointer that copies another record, and after a transfer.
+	Ownership *Ownership `protobuf:"bytes,121,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	// The tasks to whose reserved windows the instance has yielded its footprint. Empty before version 3 of the directory.
 	EvictorIds    []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1340,7 +1397,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1409,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1422,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1634,6 +1691,13 @@ func (x *Task) GetFinishDelay() int64 {
 	return 0
 }
 
+func (x *Task) GetOwnership() *Ownership {
+	if x != nil {
+		return x.Ownership
+	}
+	return nil
+}
+
 func (x *Task) GetEvictorIds() []uint64 {
 	if x != nil {
 		return x.EvictorIds
@@ -1667,7 +1731,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1743,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1756,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -1758,7 +1822,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1834,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1847,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -1822,7 +1886,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1898,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1911,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -1889,7 +1953,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1965,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1978,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -1969,7 +2033,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2045,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2058,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -2055,13 +2119,15 @@ type Decision struct {
 	Dependency string `protobuf:"bytes,80,opt,name=dependency,proto3" json:"dependency,omitempty"`
 	// The plan of capacity has no start for the waitlisted task before its latest one.
 	WindowUnlikely bool `protobuf:"varint,81,opt,name=window_unlikely,json=windowUnlikely,proto3" json:"window_unlikely,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The verdict that caused this decision, or nil.
+	Verdict       *Verdict `protobuf:"bytes,120,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2139,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2152,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -2208,6 +2274,13 @@ func (x *Decision) GetWindowUnlikely() bool {
 	return false
 }
 
+func (x *Decision) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // DecisionChange is one difference between the request and the grant.
 type DecisionChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2220,7 +2293,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2305,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2318,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -2289,7 +2362,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2374,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2387,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2395,7 +2468,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2480,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2493,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -2532,7 +2605,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2617,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2630,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -2665,7 +2738,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2750,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2763,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Object) GetId() uint64 {
@@ -2819,7 +2892,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2904,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2917,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -2898,7 +2971,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2983,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +2996,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replica) GetCell() string {
@@ -3034,7 +3107,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3119,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3132,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cell) GetName() string {
@@ -3194,7 +3267,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3279,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3292,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -3254,7 +3327,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3339,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3352,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -3307,7 +3380,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3392,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3405,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -3379,7 +3452,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3464,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3477,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Agent) GetAddress() string {
@@ -3534,7 +3607,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3619,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3632,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -3742,7 +3815,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3827,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3840,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -3796,7 +3869,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3881,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3894,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -3877,7 +3950,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3962,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3975,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4011,7 +4084,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4096,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4109,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4086,7 +4159,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4171,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4184,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Quota) GetTenant() string {
@@ -4184,7 +4257,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4269,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4282,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Setting) GetKey() string {
@@ -4247,7 +4320,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4259,7 +4332,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4272,7 +4345,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4401,7 +4474,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bcpu_time\x18\x01 \x01(\x03R\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18\x02 \x01(\x03R\x0fpeakMemoryBytes\x12\x1f\n" +
 	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
-	"inputBytes\"`\n" +
+	"inputBytes\"Q\n" +
+	"\tOwnership\x12\x1d\n" +
+	"\n" +
+	"claimed_at\x18\x01 \x01(\x03R\tclaimedAt\x12%\n" +
+	"\x0etransfer_count\x18\x02 \x01(\x04R\rtransferCount\"`\n" +
 	"\aVerdict\x12\x1a\n" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
@@ -4411,7 +4488,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xb8\v\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xef\v\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4460,7 +4537,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vrequeued_at\x18R \x01(\x03R\n" +
 	"requeuedAt\x12\"\n" +
 	"\rhas_job_ended\x18n \x01(\bR\vhasJobEnded\x12!\n" +
-	"\ffinish_delay\x18x \x01(\x03R\vfinishDelay\x12 \n" +
+	"\ffinish_delay\x18x \x01(\x03R\vfinishDelay\x125\n" +
+	"\townership\x18y \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12 \n" +
 	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
 	"evictorIdsB\f\n" +
 	"\n" +
@@ -4496,7 +4574,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
 	"avoidUntil\x12!\n" +
-	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\"\x8b\x05\n" +
+	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\"\xbc\x05\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -4519,7 +4597,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"dependency\x18P \x01(\tR\n" +
 	"dependency\x12'\n" +
-	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\"r\n" +
+	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\x12/\n" +
+	"\averdict\x18x \x01(\v2\x15.umbra.ledger.VerdictR\averdict\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +
@@ -4766,7 +4845,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -4780,113 +4859,116 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Ciphertext)(nil),        // 9: umbra.ledger.Ciphertext
 	(*Input)(nil),             // 10: umbra.ledger.Input
 	(*Usage)(nil),             // 11: umbra.ledger.Usage
-	(*Verdict)(nil),           // 12: umbra.ledger.Verdict
-	(*Segment)(nil),           // 13: umbra.ledger.Segment
-	(*Task)(nil),              // 14: umbra.ledger.Task
-	(*Recovery)(nil),          // 15: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 16: umbra.ledger.EngineFault
-	(*Image)(nil),             // 17: umbra.ledger.Image
-	(*Engine)(nil),            // 18: umbra.ledger.Engine
-	(*Restart)(nil),           // 19: umbra.ledger.Restart
-	(*Decision)(nil),          // 20: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 21: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 22: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 23: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 24: umbra.ledger.Move
-	(*Object)(nil),            // 25: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 26: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 27: umbra.ledger.Replica
-	(*Cell)(nil),              // 28: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 29: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 30: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 31: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 32: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 33: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 34: umbra.ledger.FormerPublisher
-	(*LimitStep)(nil),         // 35: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 36: umbra.ledger.Policy
-	(*Expiry)(nil),            // 37: umbra.ledger.Expiry
-	(*Quota)(nil),             // 38: umbra.ledger.Quota
-	(*Setting)(nil),           // 39: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 40: umbra.ledger.AuditRecord
-	nil,                       // 41: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 42: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 43: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 44: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 45: umbra.v1.ArrayElement
-	(v1.Outcome)(0),           // 46: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 47: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 48: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 49: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 50: umbra.v1.Output
+	(*Ownership)(nil),         // 12: umbra.ledger.Ownership
+	(*Verdict)(nil),           // 13: umbra.ledger.Verdict
+	(*Segment)(nil),           // 14: umbra.ledger.Segment
+	(*Task)(nil),              // 15: umbra.ledger.Task
+	(*Recovery)(nil),          // 16: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 17: umbra.ledger.EngineFault
+	(*Image)(nil),             // 18: umbra.ledger.Image
+	(*Engine)(nil),            // 19: umbra.ledger.Engine
+	(*Restart)(nil),           // 20: umbra.ledger.Restart
+	(*Decision)(nil),          // 21: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 22: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 23: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 24: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 25: umbra.ledger.Move
+	(*Object)(nil),            // 26: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 27: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 28: umbra.ledger.Replica
+	(*Cell)(nil),              // 29: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 30: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 31: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 32: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 33: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 34: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 35: umbra.ledger.FormerPublisher
+	(*LimitStep)(nil),         // 36: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 37: umbra.ledger.Policy
+	(*Expiry)(nil),            // 38: umbra.ledger.Expiry
+	(*Quota)(nil),             // 39: umbra.ledger.Quota
+	(*Setting)(nil),           // 40: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
+	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 43: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 44: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 45: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 46: umbra.v1.ArrayElement
+	(v1.Outcome)(0),           // 47: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 48: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 49: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 50: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 51: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	14, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	28, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	25, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	38, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	39, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	36, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	40, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	14, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	42, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	41, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	39, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	37, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	43, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	42, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	10, // 10: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	43, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	44, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	44, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	45, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	9,  // 13: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	6,  // 14: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	45, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	46, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 16: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	42, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	43, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	0,  // 18: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 19: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 20: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	20, // 21: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	13, // 22: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	23, // 23: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // 24: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	19, // 25: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	16, // 26: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	15, // 27: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	21, // 21: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	14, // 22: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	24, // 23: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 24: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	20, // 25: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	17, // 26: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 27: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
 	11, // 28: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	12, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	23, // 30: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	22, // 31: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	46, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	47, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	48, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	21, // 35: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	49, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	17, // 37: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	22, // 38: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	50, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	13, // 40: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	47, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	22, // 42: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	27, // 43: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	26, // 44: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	22, // 45: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	22, // 46: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	32, // 47: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 48: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	33, // 49: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	35, // 50: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 51: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	29, // 52: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	30, // 53: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	31, // 54: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	32, // 55: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	18, // 56: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	34, // 57: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	35, // 58: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	38, // 59: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	38, // 60: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	13, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	12, // 30: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	24, // 31: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 32: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	47, // 33: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	48, // 34: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	49, // 35: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 36: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	13, // 37: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	50, // 38: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 39: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 40: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	51, // 41: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	14, // 42: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	48, // 43: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 44: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 45: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 46: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 47: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 48: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	33, // 49: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 50: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 51: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	36, // 52: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 53: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 54: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 55: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 56: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 57: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 58: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 59: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 60: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	39, // 61: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 62: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -4894,14 +4976,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

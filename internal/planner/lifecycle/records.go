@@ -39,6 +39,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.StartedAt = task.StartedAt
 	next.FinishedAt = task.FinishedAt
 	next.FinishDelay = task.FinishDelay
+	next.Ownership = task.Ownership
 	next.ExitCode = task.ExitCode
 	next.Failure = task.Failure
 	next.Usage, next.Verdict = task.Usage, task.Verdict

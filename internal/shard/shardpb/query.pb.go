@@ -54,10 +54,11 @@ type Query struct {
 	//	*Query_SlotRequests
 	//	*Query_QuotaLimitedTenants
 	//	*Query_RefusedCalls
-	Kind          isQuery_Kind `protobuf_oneof:"kind"`
-	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind                  isQuery_Kind `protobuf_oneof:"kind"`
+	IncludeJobs           bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
+	IncludeCriticalClaims bool         `protobuf:"varint,121,opt,name=include_critical_claims,json=includeCriticalClaims,proto3" json:"include_critical_claims,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -289,6 +290,13 @@ func (x *Query) GetIncludeJobs() bool {
 	return false
 }
 
+func (x *Query) GetIncludeCriticalClaims() bool {
+	if x != nil {
+		return x.IncludeCriticalClaims
+	}
+	return false
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -364,7 +372,7 @@ type Query_CellRecord struct {
 }
 
 type Query_Account struct {
-	// quotas (this tenant's own), usage, held and waiting.
+	// quotas (this tenant's own), usage, held, waiting and reclaimable.
 	Account string `protobuf:"bytes,17,opt,name=account,proto3,oneof"`
 }
 
@@ -599,9 +607,15 @@ type QueryResult struct {
 	// Some of the tenants that their share of a quota has held back.
 	QuotaLimitedTenants []string `protobuf:"bytes,30,rep,name=quota_limited_tenants,json=quotaLimitedTenants,proto3" json:"quota_limited_tenants,omitempty"`
 	// The recorded calls that found no task.
-	RefusedCalls  []*ledgerpb.TaskCall `protobuf:"bytes,120,rep,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefusedCalls []*ledgerpb.TaskCall `protobuf:"bytes,120,rep,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
+	// For a query without a kind: every task that finished before this time has expired.
+	ExpiryCutoff int64 `protobuf:"varint,121,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
+	// The part of held that a critical task may take.
+	Reclaimable *ledgerpb.Quota `protobuf:"bytes,122,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
+	// With Query.include_critical_claims, what each of the first critical tasks that lack only quota would add.
+	CriticalClaims []*ledgerpb.Quota `protobuf:"bytes,123,rep,name=critical_claims,json=criticalClaims,proto3" json:"critical_claims,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -777,6 +791,27 @@ func (x *QueryResult) GetQuotaLimitedTenants() []string {
 func (x *QueryResult) GetRefusedCalls() []*ledgerpb.TaskCall {
 	if x != nil {
 		return x.RefusedCalls
+	}
+	return nil
+}
+
+func (x *QueryResult) GetExpiryCutoff() int64 {
+	if x != nil {
+		return x.ExpiryCutoff
+	}
+	return 0
+}
+
+func (x *QueryResult) GetReclaimable() *ledgerpb.Quota {
+	if x != nil {
+		return x.Reclaimable
+	}
+	return nil
+}
+
+func (x *QueryResult) GetCriticalClaims() []*ledgerpb.Quota {
+	if x != nil {
+		return x.CriticalClaims
 	}
 	return nil
 }
@@ -1135,7 +1170,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xb3\x06\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xeb\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1161,7 +1196,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x124\n" +
 	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
 	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12!\n" +
-	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
+	"\finclude_jobs\x18Z \x01(\bR\vincludeJobs\x126\n" +
+	"\x17include_critical_claims\x18y \x01(\bR\x15includeCriticalClaimsB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
@@ -1169,7 +1205,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9b\a\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb5\b\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1193,7 +1229,10 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x11pressure_permille\x18\x12 \x01(\x12R\x10pressurePermille\x12$\n" +
 	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
 	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\x12;\n" +
-	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\"\xcf\x03\n" +
+	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\x12#\n" +
+	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x125\n" +
+	"\vreclaimable\x18z \x01(\v2\x13.umbra.ledger.QuotaR\vreclaimable\x12<\n" +
+	"\x0fcritical_claims\x18{ \x03(\v2\x13.umbra.ledger.QuotaR\x0ecriticalClaims\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1286,15 +1325,17 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	16, // 16: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
 	16, // 17: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
 	19, // 18: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
-	20, // 19: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 20: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 21: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	21, // 22: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 19: umbra.shard.QueryResult.reclaimable:type_name -> umbra.ledger.Quota
+	16, // 20: umbra.shard.QueryResult.critical_claims:type_name -> umbra.ledger.Quota
+	20, // 21: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 22: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 23: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	21, // 24: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }

@@ -216,8 +216,10 @@ type Usage struct {
 	TransferredBytes int64 `protobuf:"varint,7,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Storage that the tenant's objects reserve now, counting one copy of each.
 	StorageBytes int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
-	// The finished tasks and pointers that may still be retained, oldest first.
+	// The finished tasks that may still be retained, oldest first.
 	History []*HistoryPeriod `protobuf:"bytes,9,rep,name=history,proto3" json:"history,omitempty"`
+	// The same for pointers, each of which counts as finished at its deadline.
+	Pointers []*HistoryPeriod `protobuf:"bytes,10,rep,name=pointers,proto3" json:"pointers,omitempty"`
 	// Milliseconds of measured CPU time, and the highest memory of one task.
 	CpuTime         int64 `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	PeakMemoryBytes int64 `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
@@ -314,6 +316,13 @@ func (x *Usage) GetStorageBytes() int64 {
 func (x *Usage) GetHistory() []*HistoryPeriod {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *Usage) GetPointers() []*HistoryPeriod {
+	if x != nil {
+		return x.Pointers
 	}
 	return nil
 }
@@ -590,7 +599,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
 	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
 	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
-	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xaf\x03\n" +
+	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xe7\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -600,7 +609,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\renergy_joules\x18\x06 \x01(\x01R\fenergyJoules\x12+\n" +
 	"\x11transferred_bytes\x18\a \x01(\x03R\x10transferredBytes\x12#\n" +
 	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\x124\n" +
-	"\ahistory\x18\t \x03(\v2\x1a.umbra.store.HistoryPeriodR\ahistory\x12\x19\n" +
+	"\ahistory\x18\t \x03(\v2\x1a.umbra.store.HistoryPeriodR\ahistory\x126\n" +
+	"\bpointers\x18\n" +
+	" \x03(\v2\x1a.umbra.store.HistoryPeriodR\bpointers\x12\x19\n" +
 	"\bcpu_time\x18Z \x01(\x03R\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\"W\n" +
 	"\rHistoryPeriod\x12\x14\n" +
@@ -659,15 +670,16 @@ var file_store_storepb_store_proto_goTypes = []any{
 var file_store_storepb_store_proto_depIdxs = []int32{
 	7,  // 0: umbra.store.Batch.transactions:type_name -> umbra.ledger.Transaction
 	3,  // 1: umbra.store.Usage.history:type_name -> umbra.store.HistoryPeriod
-	8,  // 2: umbra.store.AuditEntry.record:type_name -> umbra.ledger.AuditRecord
-	9,  // 3: umbra.store.TaskFilter.statuses:type_name -> umbra.ledger.Status
-	10, // 4: umbra.store.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
-	6,  // 5: umbra.store.TaskFilter.labels:type_name -> umbra.store.TaskFilter.LabelsEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 2: umbra.store.Usage.pointers:type_name -> umbra.store.HistoryPeriod
+	8,  // 3: umbra.store.AuditEntry.record:type_name -> umbra.ledger.AuditRecord
+	9,  // 4: umbra.store.TaskFilter.statuses:type_name -> umbra.ledger.Status
+	10, // 5: umbra.store.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
+	6,  // 6: umbra.store.TaskFilter.labels:type_name -> umbra.store.TaskFilter.LabelsEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_store_storepb_store_proto_init() }
