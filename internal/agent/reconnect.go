@@ -103,7 +103,8 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 		return delay
 	}
 	r.serverIndex++
-	if r.chooseServer(r.serverIndex) == r.address {
+	// A server whose redirect was not followed keeps its turn, since it may be the only one that knows the leader.
+	if r.chooseServer(r.serverIndex) == r.address && (last.redirect == "" || last.redirect == r.address) {
 		r.serverIndex++
 	}
 	r.address = r.chooseServer(r.serverIndex)

@@ -20,7 +20,7 @@ import (
 
 const (
 	// enrollmentKeyPrefix precedes the role and name of a server or a hardware node.
-	// The value is a revision of the directory at which the node got a certificate, no earlier than its last join.
+	// The value is the revision of the directory at a server's last join, or the generation of a hardware node's certificate.
 	enrollmentKeyPrefix = "node/"
 	cellNodePrefix      = "cell/"
 )
@@ -36,7 +36,8 @@ func (s *directoryCache) recordEnrollment(ctx context.Context, node pki.Identity
 // nodeInventory tells which nodes a change to the directory could lock out. A node's name is
 // its pki.Identity.String, except that an agent is represented by its cells, each after cellNodePrefix.
 type nodeInventory struct {
-	isCellConnected map[string]bool
+	// mayCellRun has each cell that has had an agent. It is false once the cell is fenced, or is both silent and drained.
+	mayCellRun map[string]bool
 	// hardwareValidUntil has each hardware node that is not revoked, with the latest expiry of its telemetry or 0.
 	hardwareValidUntil map[string]int64
 	enrolledRevisions  map[string]uint64
@@ -74,7 +75,8 @@ func (s *directoryCache) collectNodes(ctx context.Context, current directory.Dir
 func (n *nodeInventory) addCells(page *shardpb.QueryResult) {
 	for _, cell := range page.Cells {
 		if cell.Record.Agent != nil {
-			n.isCellConnected[cellNodePrefix+cell.Record.Name] = cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
+			n.mayCellRun[cellNodePrefix+cell.Record.Name] = cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED ||
+				cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !cell.Record.Draining
 		}
 		if telemetry := cell.Record.Telemetry; telemetry != nil {
 			n.hardwareValidUntil[telemetry.Publisher] = max(n.hardwareValidUntil[telemetry.Publisher], telemetry.ValidUntil)
@@ -91,7 +93,7 @@ func (n *nodeInventory) requireRevision(names []string, revision uint64, code co
 	return status.Errorf(code, "%d nodes have not %s, among them %s; nodes check once a minute", len(lagging), action, strings.Join(lagging[:min(len(lagging), 5)], ", "))
 }
 
-// checkNodesKnowServers fails unless each connected cell, and each hardware node with valid telemetry, has the address of one of current's servers that answers.
+// checkNodesKnowServers fails unless each cell that may run, and each hardware node with valid telemetry, has the address of one of current's servers that answers.
 func (s *clusterService) checkNodesKnowServers(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
@@ -104,8 +106,8 @@ func (s *clusterService) checkNodesKnowServers(ctx context.Context, current dire
 		}
 	}
 	var running []string
-	for name, isConnected := range nodes.isCellConnected {
-		if isConnected {
+	for name, mayRun := range nodes.mayCellRun {
+		if mayRun {
 			running = append(running, name)
 		}
 	}

@@ -129,7 +129,7 @@ func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current direc
 	if err != nil {
 		return err
 	}
-	required := slices.Concat(slices.Collect(maps.Keys(nodes.isCellConnected)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)))
+	required := slices.Concat(slices.Collect(maps.Keys(nodes.mayCellRun)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)))
 	for _, server := range current.Servers {
 		required = append(required, pki.Identity{Role: pki.RoleServer, Name: server.Name}.String())
 	}

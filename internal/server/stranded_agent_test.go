@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -33,9 +32,25 @@ func TestLastServerThatAnUnreachableAgentKnowsIsNotRemoved(t *testing.T) {
 		return err == nil || strings.Contains(err.Error(), "cell/p0-c0")
 	})
 
-	var removalErr error
 	if err == nil {
-		removalErr = errors.New("s0 was removed, although the agent of p0-c0 knows no other server")
+		t.Error("s0 was removed, although the agent of p0-c0 knows no other server")
 	}
-	require.ExpectedFailure(t, "server-removal-strands-agents", removalErr)
+}
+
+func TestReplicaThatHasLeftItsGroupRedirectsAgentsToTheLeader(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
+	agent := agentpb.NewAgentServiceClient(c.newCaller("agent").connection)
+	c.waitUntilConverged()
+	c.joinServer("s3")
+	// With a dead member the shard does not converge, so s0 keeps its replica.
+	c.killServer("s2")
+	require.NoError(t, c.operator.SetReplicas(ctx, 0, []string{"s1", "s2", "s3"}))
+	require.Value(c.operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s3"}))
+
+	require.WaitUntil(t, "s0 redirects to s3", func() bool {
+		stream := require.Value(agent.OpenSession(ctx))
+		require.NoError(t, stream.Send(&agentpb.SessionRequest{}))
+		return require.Value(stream.Recv()).Redirect.GetAddress() == c.nodes["s3"].address
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -89,7 +90,7 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 			return err
 		}
 	}
-	return stream.Send(&agentpb.SessionResponse{Redirect: &agentpb.Redirect{Address: s.findRedirectAddress(shardID)}})
+	return stream.Send(&agentpb.SessionResponse{Redirect: &agentpb.Redirect{Address: s.findRedirectAddress(stream.Context(), shardID)}})
 }
 
 // waitForElection returns when the replica is the ready leader or knows another.
@@ -118,12 +119,15 @@ func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32
 }
 
 // findRedirectAddress returns the address of the leader. A server that is no replica, and knows no leader, names a replica.
-func (s *agentService) findRedirectAddress(shardID uint32) string {
+func (s *agentService) findRedirectAddress(ctx context.Context, shardID uint32) string {
 	config := s.router.config
 	var target string
 	if replica := s.router.Replica(shardID); replica != nil {
 		target = replica.LeaderView().Leader
-	} else if replicas := config.ListReplicas(shardID); len(replicas) > 0 {
+	}
+	// A replica that has left its group hears of no leader, and a server without one may remember a former leader.
+	if replicas := config.ListReplicas(shardID); len(replicas) > 0 && (s.router.Replica(shardID) == nil || !slices.Contains(replicas, config.Name)) {
+		_, _ = s.router.Query(ctx, shardID, &shardpb.Query{}) // Its success or failure updates the route.
 		target = cmp.Or(s.router.FindLeader(shardID), replicas[rand.IntN(len(replicas))])
 	}
 	if target == "" {
