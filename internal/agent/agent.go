@@ -97,6 +97,8 @@ type agent struct {
 	timers         timerQueue
 	connectionPool *checkpoint.ConnectionPool
 	writeBacklog   writeBacklog
+	// renewalDue asks for an early check of the credentials.
+	renewalDue wait.Signal
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
@@ -122,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.registeredRecord.Store(a.record)
 	a.sensor = newSensor(a)
-	a.timers.changed = wait.NewSignal()
+	a.timers.changed, a.renewalDue = wait.NewSignal(), wait.NewSignal()
 	a.writeBacklog.sampledAt = a.startedAt
 	a.lease.agent = a
 	a.connectionPool = newConnectionPool(len(identity.Cells))
@@ -141,7 +143,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.AwaitEngine != nil {
 		a.goroutines.Go(a.registerLateEngine)
 	}
-	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Dial) })
+	a.goroutines.Go(func() { enroll.RunRenewalWithSignal(ctx, a.Credentials, a.Dial, a.renewalDue) })
 	a.goroutines.Go(func() { a.exits.run(ctx, a.Logger) })
 	<-ctx.Done()
 	for _, c := range a.cells {

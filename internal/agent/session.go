@@ -182,6 +182,9 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		}
 		if response.LedgerTime != 0 {
 			s.clock.limitOffset(response.LedgerTime - openedAt)
+			if !s.isConnected && !slices.Contains(s.agent.Credentials.Bundle().ServerAddresses, address) {
+				s.agent.renewalDue.Notify()
+			}
 			if shardCellCount := int(response.ShardCellCount); !s.isConnected || shardCellCount != s.reconnector.shardCellCount {
 				s.isConnected, s.reconnector.shardCellCount = true, shardCellCount
 				extension = s.reconnector.drawTimeoutExtension()
@@ -276,6 +279,10 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
 			if update.Full {
 				a.sensor.setDisplaced(c, false)
+				// The restored servers may lack revocations that this node knows.
+				if update.Record.GetReconciliation() == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE {
+					a.renewalDue.Notify()
+				}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -211,10 +212,10 @@ func (s *clusterService) RemoveServer(ctx context.Context, request *umbrav1.Remo
 			return nil, status.Errorf(codes.FailedPrecondition, "server %s is a member of shard %d; move its replicas first", request.Server, shardStatus.Shard)
 		}
 	}
-	node := pki.Identity{Role: pki.RoleServer, Name: request.Server}.String()
+	node := pki.Identity{Role: pki.RoleServer, Name: request.Server}
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Server), func(edited directory.Directory) error {
 		if err := requireServer(edited, request.Server); err != nil {
-			if edited.RevokedNodes[node] != 0 {
+			if edited.RevokedNodes[node.String()] != 0 {
 				return nil
 			}
 			return err
@@ -223,7 +224,7 @@ func (s *clusterService) RemoveServer(ctx context.Context, request *umbrav1.Remo
 			return status.Errorf(codes.FailedPrecondition, "server %s is a desired replica of shard %d; move its replicas first", request.Server, shardID)
 		}
 		edited.Servers = slices.DeleteFunc(edited.Servers, func(server *directorypb.Server) bool { return server.Name == request.Server })
-		edited.RevokedNodes[node] = edited.Revision
+		edited.RevokeNode(node, time.Now())
 		return s.checkNodesKnowServers(ctx, edited)
 	})
 	return &umbrav1.RemoveServerResponse{}, err

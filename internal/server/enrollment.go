@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"maps"
 	"net"
 	"regexp"
 	"slices"
@@ -68,8 +69,9 @@ func describeJoin(checker *convert.Checker, current directory.Directory, request
 	join := &auth.Join{
 		Identity: pki.Identity{Role: certificateRoles[request.Role], Name: request.Name, Cells: request.Cells},
 		Address:  request.Address, Hosts: request.Hosts,
-		ServerAddresses: current.ListServerAddresses(), AuthoritiesPEM: current.JoinAuthoritiesPEM(), Revision: current.Revision,
+		ServerAddresses: current.ListServerAddresses(), AuthoritiesPEM: current.JoinAuthoritiesPEM(),
 	}
+	join.Revision = current.GetGeneration(join.Identity)
 	if join.Identity.Role == pki.RoleAgent && len(request.Cells) == 0 {
 		join.Identity.Cells = []string{request.Name}
 	}
@@ -117,7 +119,7 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 		return nil, status.Errorf(codes.NotFound, "no running server has heard from %s; force the revocation if the name is right", identity)
 	}
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, identity.String()), func(edited directory.Directory) error {
-		edited.RevokedNodes[identity.String()] = edited.Revision
+		edited.RevokeNode(identity, time.Now())
 		return nil
 	})
 	return &umbrav1.RevokeNodeResponse{}, err
@@ -170,16 +172,20 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if err := checkJoinToken(current.Directory, origin.claims, isRepeated); err != nil {
 		return nil, err
 	}
-	if join.Identity.Role != pki.RoleAgent {
-		if err := s.recordEnrollment(ctx, join.Identity, current.Revision); err != nil {
-			return nil, err
-		}
-	}
-	enrollment := newGrant(current)
-	if join.Identity.Role == pki.RoleServer {
+	identity, enrollment := join.Identity, newGrant(current)
+	identity.Generation = current.GetGeneration(identity)
+	switch identity.Role {
+	case pki.RoleServer:
 		enrollment.Directory = current.Directory.Directory
+		err = s.recordEnrollment(ctx, identity, current.Revision)
+	case pki.RoleHardware:
+		err = s.recordEnrollment(ctx, identity, identity.Generation)
+	case pki.RoleAgent:
 	}
-	enrollment.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	enrollment.CertificatePem, err = current.IssueCertificate(identity, join.Hosts, request.PublicKey)
 	return enrollment, err
 }
 
@@ -195,13 +201,29 @@ func checkJoinToken(current directory.Directory, claims *auth.Claims, isRepeated
 func newGrant(current *directory.View) *enrollpb.Enrollment {
 	return &enrollpb.Enrollment{
 		AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(),
-		TokenPublicKey: current.DeriveTokenPublicKey(), RevokedNodes: current.RevokedNodes,
+		TokenPublicKey: current.DeriveTokenPublicKey(), RevokedNodes: current.RevokedNodes, RevocationsMac: current.SignRevocations(),
 	}
 }
 
+// adoptRevocations repeats the revocations that a node knows, and that a restore has lost.
+func (s *enrollService) adoptRevocations(ctx context.Context, request *enrollpb.RenewRequest) error {
+	if len(s.loadView().ListLostRevocations(request.RevokedNodes, request.RevocationsMac)) == 0 {
+		return nil
+	}
+	_, err := s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
+		maps.Copy(edited.RevokedNodes, edited.ListLostRevocations(request.RevokedNodes, request.RevocationsMac))
+		return nil
+	})
+	return err
+}
+
 // Renew first reads the directory from shard 0: a stale copy could turn a rotation back, or outlive a revocation.
+// A renewed certificate keeps its generation, so it does not outlive a revocation that another node returns later.
 func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewRequest) (*enrollpb.Enrollment, error) {
 	if _, err := s.readDirectory(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.adoptRevocations(ctx, request); err != nil {
 		return nil, err
 	}
 	current, origin, certificate := s.loadView(), getCaller(ctx), getCallerCertificate(ctx)

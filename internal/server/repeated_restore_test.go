@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -26,7 +25,7 @@ func TestSecondRestoreOfABackupInvalidatesTheTokensOfTheFirst(t *testing.T) {
 	restoreWithoutCredentials()
 	// This is a token of the first restore, had that been an hour ago.
 	first := c.nodes["s0"].server.loadView().Edit()
-	first.MinTokenIssueTime = 0
+	clear(first.RevokedNodes)
 	claims := auth.NewClaims(auth.RoleOperator, "revoked", "", time.Now().Add(-time.Hour), 0)
 	token := require.Value(first.SignToken(claims))
 
@@ -38,9 +37,7 @@ func TestSecondRestoreOfABackupInvalidatesTheTokensOfTheFirst(t *testing.T) {
 
 	late.FormatVersion = 2
 	late.InvalidateTokens(time.Now())
-	var revivalErr error
 	if late.AcceptsTokenKey(claims.KeyGeneration) && !late.PredatesRestore(claims) {
-		revivalErr = errors.New("a restored directory of version 2 accepts a token of the previous restore")
+		t.Error("a restored directory of version 2 accepts a token of the previous restore")
 	}
-	require.ExpectedFailure(t, "old-backup-revives-tokens", revivalErr)
 }

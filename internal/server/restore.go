@@ -46,12 +46,18 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	if err != nil {
 		return nil, nil, err
 	}
+	now := time.Now()
+	// A surviving copy without version 3 may be that of a cluster with older servers, whose revocations reach only its revision.
+	if known == file.Directory() || known.HasVersion3() {
+		restored.RaiseGenerations(now)
+	}
 	if known == file.Directory() {
 		// Any token may have been revoked since the backup. A server with a surviving copy knows which, and replaces this one.
-		restored.InvalidateTokens(time.Now())
+		restored.InvalidateTokens(now)
 	} else {
 		restored.LeadOlderCopies(known, file.Directory())
 	}
+	restored.RevokeOmittedServers(known, now)
 	// Each request ID is on the shard that was its home at the time of the backup.
 	restored.RestoreSlots(file.Directory())
 	bootstrapServers, err := selectBootstrapServers(file.Directory(), restored, options.Servers)

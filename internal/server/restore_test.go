@@ -175,10 +175,12 @@ func TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation(t *testing.T) {
 	}
 	earlier := createToken()
 	agent := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"}, t.TempDir())
+	peer := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c1"}, t.TempDir())
 	file := c.createBackup()
 	later := createToken()
 	require.Value(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Ids: []string{earlier.Info.Id, later.Info.Id}}))
 	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
+	c.renewCredentials(peer)
 	c.destroyServer("s0")
 	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
 
@@ -187,9 +189,8 @@ func TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation(t *testing.T) {
 	for _, revoked := range []string{earlier.Token, later.Token} {
 		requireCode(t, codes.Unauthenticated, getError(c.operator.WithToken(revoked).Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
 	}
-	var violation error
+	c.renewCredentials(peer)
 	if !c.nodes["s0"].server.loadView().IsRevoked(agent.Identity()) {
-		violation = errors.New("the certificate of the revoked agent is valid again")
+		t.Error("the certificate of the revoked agent is valid again")
 	}
-	require.ExpectedFailure(t, "restore-revives-revoked-node", violation)
 }

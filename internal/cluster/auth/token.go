@@ -57,7 +57,7 @@ type Join struct {
 	Hosts           []string `json:"hosts,omitempty"`
 	ServerAddresses []string `json:"servers"`
 	AuthoritiesPEM  string   `json:"authorities"`
-	// Revision is that of the directory when the token was created. It is 0 in a token of an earlier release.
+	// Revision is the generation that the node would have got when the token was created. It is 0 in a token of an earlier release.
 	Revision uint64 `json:"revision,omitempty"`
 }
 

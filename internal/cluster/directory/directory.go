@@ -147,7 +147,7 @@ func (d Directory) ParseSigningAuthority() (*pki.Authority, error) {
 	return pki.ParseAuthority([]byte(authority.CertificatePem), []byte(authority.KeyPem))
 }
 
-// IssueCertificate returns, in PEM, a certificate for the key publicDER.
+// IssueCertificate returns, in PEM, a certificate of identity.Generation for the key publicDER.
 func (d Directory) IssueCertificate(identity pki.Identity, hosts []string, publicDER []byte) (string, error) {
 	publicKey, err := pki.ParsePublicKey(publicDER)
 	if err != nil {
@@ -157,15 +157,9 @@ func (d Directory) IssueCertificate(identity pki.Identity, hosts []string, publi
 	if err != nil {
 		return "", err
 	}
-	identity.Generation = d.Revision
 	lifetime := time.Duration(d.CertificateLifetimeSeconds) * time.Second
 	certificatePEM, err := authority.IssueCertificate(identity, hosts, publicKey, lifetime)
 	return string(certificatePEM), err
-}
-
-// IsRevoked reports whether the certificate that asserts identity is revoked.
-func (d Directory) IsRevoked(identity pki.Identity) bool {
-	return identity.Generation < d.RevokedNodes[identity.String()]
 }
 
 // HasSigned reports whether certificate is from the signing authority.
@@ -183,6 +177,7 @@ func (d Directory) IssueBundle(identity pki.Identity, hosts []string) (pki.Bundl
 	if err != nil {
 		return pki.Bundle{}, err
 	}
+	identity.Generation = d.GetGeneration(identity)
 	certificatePEM, err := d.IssueCertificate(identity, hosts, key.PublicDER)
 	return pki.Bundle{
 		CertificatePEM:  certificatePEM,

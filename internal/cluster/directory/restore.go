@@ -8,14 +8,17 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
-// restoreRevisionGap exceeds the number of changes that a backup can lack. A
-// certificate carries the revision that issued it, so without the gap a
-// revocation after the restore would miss one that was issued after the backup.
-const restoreRevisionGap = 1 << 32
+const (
+	// restoreRevisionGap exceeds the number of changes that a backup can lack. A
+	// certificate may carry the revision that issued it, so without the gap a
+	// revocation after the restore would miss one that was issued after the backup.
+	restoreRevisionGap = 1 << 32
+	leadPerChange      = 1 << 12
+)
 
 // EditForRestore returns the directory of a cluster that is restored from d. Unless
-// servers is empty, it replaces d's servers: those that it omits are revoked, and
-// their replicas go to the servers that hold the fewest.
+// servers is empty, it replaces d's servers, and the replicas of those that it omits
+// go to the servers that hold the fewest.
 func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, error) {
 	edited := d.Edit()
 	edited.Revision += restoreRevisionGap
@@ -28,11 +31,6 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 			return Directory{}, err
 		}
 	}
-	for _, server := range d.Servers {
-		if edited.FindServer(server.Name) == nil {
-			edited.RevokedNodes[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = edited.Revision
-		}
-	}
 	for _, shard := range edited.Shards {
 		kept := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return edited.FindServer(name) == nil })
 		shard.Replicas = append(kept, edited.SelectReplicas(len(shard.Replicas)-len(kept), kept...)...)
@@ -40,10 +38,23 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 	return edited, edited.Validate()
 }
 
+// RaiseGenerations makes the new certificates of d, which is being edited for a restore, outlast every revocation before now.
+func (d Directory) RaiseGenerations(now time.Time) {
+	d.RevokedNodes[minGenerationKey] = max(d.RevokedNodes[minGenerationKey], uint64(now.UnixMicro()))
+}
+
+// RevokeOmittedServers revokes the servers of base that d, which is being edited, lacks.
+func (d Directory) RevokeOmittedServers(base Directory, now time.Time) {
+	for _, server := range base.Servers {
+		if d.FindServer(server.Name) == nil {
+			d.RevokeNode(pki.Identity{Role: pki.RoleServer, Name: server.Name}, now)
+		}
+	}
+}
+
 // LeadOlderCopies raises the revision of d, which is being edited for a restore from surviving, by much more than the changes
 // that backedUp lacks. A server with an older copy may start first, and its automatic changes must not overtake those revocations.
 func (d Directory) LeadOlderCopies(surviving, backedUp Directory) {
-	const leadPerChange = 1 << 12
 	d.Revision += min(surviving.Revision-backedUp.Revision+1, restoreRevisionGap/leadPerChange) * leadPerChange
 }
 
@@ -54,13 +65,11 @@ func (d Directory) InvalidateTokens(now time.Time) {
 	const generationGap = 1 << 16
 	d.FirstTokenKey, d.RetiringTokenKey = d.findFirstTokenKey(), nil
 	d.TokenKeyGeneration += generationGap
-	if d.HasVersion3() {
-		d.MinTokenIssueTime = now.Unix()
-	}
+	d.RevokedNodes[minTokenIssueTimeKey] = uint64(now.Unix())
 }
 
-// MayDifferAmongServers reports whether other copies of d's revision may have another MinTokenIssueTime,
+// MayDifferAmongServers reports whether other copies of d's revision may have other times of the restore,
 // because each server has restored its own. storedRevision is the lower revision that shard 0 has.
 func (d Directory) MayDifferAmongServers(storedRevision uint64) bool {
-	return d.MinTokenIssueTime != 0 && d.Revision-storedRevision > restoreRevisionGap/2
+	return d.RevokedNodes[minGenerationKey] != 0 && d.Revision-storedRevision > leadPerChange/2
 }

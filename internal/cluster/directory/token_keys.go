@@ -9,18 +9,18 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/seal"
 )
 
-// SignToken returns the token that asserts claims, whose KeyGeneration it sets. It raises IssuedAt to MinTokenIssueTime, which is from another clock.
+// SignToken returns the token that asserts claims, whose KeyGeneration it sets. It raises IssuedAt to the time of InvalidateTokens, which is from another clock.
 func (d Directory) SignToken(claims *auth.Claims) (string, error) {
 	claims.KeyGeneration = d.TokenKeyGeneration
 	if d.PredatesRestore(claims) {
-		claims.IssuedAt.Time = time.Unix(d.MinTokenIssueTime, 0)
+		claims.IssuedAt.Time = time.Unix(int64(d.RevokedNodes[minTokenIssueTimeKey]), 0)
 	}
 	return auth.SignToken(ed25519.NewKeyFromSeed(d.TokenKeySeed), claims)
 }
 
-// PredatesRestore reports whether claims were issued before MinTokenIssueTime.
+// PredatesRestore reports whether claims were issued before the last InvalidateTokens.
 func (d Directory) PredatesRestore(claims *auth.Claims) bool {
-	return claims.IssuedAt != nil && claims.IssuedAt.Unix() < d.MinTokenIssueTime
+	return claims.IssuedAt != nil && claims.IssuedAt.Unix() < int64(d.RevokedNodes[minTokenIssueTimeKey])
 }
 
 // DeriveTokenPublicKey returns the key that verifies the tokens that are signed now.

@@ -68,14 +68,22 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 // RunRenewal keeps the certificate, the trusted authorities, the revocations and
 // the server addresses of an agent or a hardware adapter current until ctx ends.
 func RunRenewal(ctx context.Context, credentials *pki.Credentials, dial DialFunc) {
+	RunRenewalWithSignal(ctx, credentials, dial, nil)
+}
+
+// RunRenewalWithSignal is RunRenewal with a further check after each notification of checkDue.
+func RunRenewalWithSignal(ctx context.Context, credentials *pki.Credentials, dial DialFunc, checkDue wait.Signal) {
 	for {
 		interval := min(max(time.Until(credentials.Certificate().NotAfter)/10, minCheckInterval), maxCheckInterval)
 		if time.Now().After(credentials.Certificate().NotAfter) {
 			slog.Error("the certificate has expired; join the cluster again", "node", credentials.Identity().String())
 			return
 		}
-		if !wait.Sleep(ctx, interval/2+rand.N(interval/2)) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-checkDue:
+		case <-time.After(interval/2 + rand.N(interval/2)):
 		}
 		if err := Renew(ctx, credentials, dial); err != nil && ctx.Err() == nil {
 			slog.Warn("certificate check failed", "expires_at", credentials.Certificate().NotAfter, "error", err)
@@ -114,12 +122,15 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	bundle := credentials.Bundle()
-	enrollment, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: key.PublicDER, AuthoritiesPem: bundle.AuthoritiesPEM})
+	enrollment, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{
+		PublicKey: key.PublicDER, AuthoritiesPem: bundle.AuthoritiesPEM, RevokedNodes: bundle.RevokedNodes, RevocationsMac: bundle.RevocationsMAC,
+	})
 	if err != nil {
 		return false, err
 	}
 	if enrollment.CertificatePem == "" && enrollment.AuthoritiesPem == bundle.AuthoritiesPEM && bytes.Equal(enrollment.TokenPublicKey, bundle.TokenPublicKey) &&
-		slices.Equal(enrollment.ServerAddresses, bundle.ServerAddresses) && maps.Equal(enrollment.RevokedNodes, bundle.RevokedNodes) {
+		slices.Equal(enrollment.ServerAddresses, bundle.ServerAddresses) && maps.Equal(enrollment.RevokedNodes, bundle.RevokedNodes) &&
+		(len(bundle.RevokedNodes) == 0 || bytes.Equal(enrollment.RevocationsMac, bundle.RevocationsMAC)) {
 		return false, nil
 	}
 	err = credentials.Update(applyEnrollment(bundle, enrollment, key))
@@ -141,6 +152,6 @@ func applyEnrollment(bundle pki.Bundle, enrollment *enrollpb.Enrollment, key pki
 		bundle.CertificatePEM, bundle.KeyPEM = enrollment.CertificatePem, string(key.PEM)
 	}
 	bundle.AuthoritiesPEM, bundle.ServerAddresses, bundle.TokenPublicKey = enrollment.AuthoritiesPem, enrollment.ServerAddresses, enrollment.TokenPublicKey
-	bundle.RevokedNodes = enrollment.RevokedNodes
+	bundle.RevokedNodes, bundle.RevocationsMAC = enrollment.RevokedNodes, enrollment.RevocationsMac
 	return bundle
 }

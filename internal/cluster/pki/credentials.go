@@ -40,6 +40,8 @@ type Bundle struct {
 	TokenPublicKey ed25519.PublicKey `json:"token_public_key"`
 	// RevokedNodes holds, by Identity.String, the generation below which a node's certificates are void.
 	RevokedNodes map[string]uint64 `json:"revoked_nodes,omitempty"`
+	// RevocationsMAC lets a server that was restored from a backup trust RevokedNodes.
+	RevocationsMAC []byte `json:"revocations_mac,omitempty"`
 }
 
 // Credentials is a node's current Bundle. It is safe for concurrent use, and
