@@ -10,7 +10,15 @@ own registers with the sum, so a real signal with a handler still gives the shor
 
 A call that the kernel has rewound has its number in `rax`, which for `write` looks like a count of 1. `rip == rcx` tells the two apart.
 
-It costs one more `ptrace` call for each thread and stop. Waits with a timeout still return `EINTR`: a restart would begin the timeout again at each of ten stops a second. On arm64 nothing is completed,
-because the stopped thread's registers no longer identify its call.
+It costs one more `ptrace` call for each thread and stop. On arm64 nothing is completed, because the stopped thread's registers no longer identify its call; no arm64 host was available, so that has no test.
 
-**Test.** `TestPauseDoesNotShortenABlockedCall` and `TestPausesDoNotChangeTheDataOfABusyJob`. `TestPauseDoesNotEndAWaitWithATimeout` is an expected failure.
+**Waits with a timeout** cannot simply restart, since the timeout would begin again at each of ten stops a second. The freezer repeats the call, keeps a deadline, and ends the call then with its result for a timeout.
+The kernel does not tell when the call began. Samples of each thread's voluntary context switches bound that time, so a wait ends up to one sample late, or later if a spurious wakeup changed the count.
+One case errs the other way, and was not seen: a thread wakes after a sample, and is stopped within its next blocking call before it sleeps. A socket's timeout excludes the stops,
+because a program that retried after `EINTR` would otherwise time out on its own suspended peer. A breakpoint at the call's return would leave the call undisturbed, but a fork copies it, and it changes the job's handling of `SIGTRAP`.
+
+**Message calls,** found by an independent test of this fix. `sendmmsg` and `recvmmsg` continue with the last message and then the rest. A `recvmsg` with a control buffer continues with data that carries no descriptor.
+For the rest no fix is possible after the stop: the kernel has overwritten the buffer's size.
+
+**Test.** `TestPauseDoesNotShortenABlockedCall`, `TestPausesDoNotChangeTheDataOfABusyJob`, `TestPauseDoesNotEndAWaitWithATimeout`, `TestWaitTimesOutAlthoughItIsPausedRepeatedly` and `TestPauseDoesNotShortenAMessageCall`.
+`TestPauseDoesNotSplitAMessageWithDescriptors` is an expected failure.

@@ -4,8 +4,9 @@
 
 **Cause.** The kernel adds the time of such a child to no other process, so samples miss it. The monitors of memory and storage woke 25 times a second during a stop.
 
-**Fix.** An inherited task clock of `perf_event_open` is a lower bound of the CPU time of a job that ignores `SIGCHLD`; the children now use 0.67 W. Intercepting `exit_group` would have needed no such permission,
-but a signal could then fail that call. A parent with `SA_NOCLDWAIT` does not show in `/proc`, and still escapes. The monitors wait for the end of the stop, which leaves 0.18 W.
+**Fix.** An inherited task clock of `perf_event_open` is a lower bound of the CPU time of every job; the children now use 0.67 W. Intercepting `exit_group` would have needed no such permission,
+but a signal could then fail that call. At first the clock applied only to a job that was seen to ignore `SIGCHLD`, but `SA_NOCLDWAIT` does not show in `/proc`.
+The clock includes interrupts and steal time, so the host's share of those is deducted, up to 20%. The monitors wait for the end of the stop, which leaves 0.18 W.
 
 Saves and transfers are still outside every budget: four images of 300 MiB took 11 s of CPU time, which 0.2 W pays for in 7 minutes. No fix was attempted.
 

@@ -1,8 +1,9 @@
 package sandbox
 
 import (
+	"math"
 	"strconv"
-	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,7 @@ const (
 	syscallStopSignal = unix.SIGTRAP | 0x80
 	// With the kernel's ERESTARTNOHAND as its result, a call returns EINTR if a handler runs, and otherwise restarts.
 	restartUnlessHandled = -514
+	restartSystemCall    = -512 // the kernel's ERESTARTSYS
 )
 
 // threadStop is a ptrace stop from which a thread has yet to be resumed.
@@ -20,12 +22,18 @@ type threadStop struct {
 	signal unix.Signal
 	// isResultFinal is set if the thread's call would have returned without the freezer too.
 	isResultFinal bool
+	// stoppedAt is a value of readMonotonicClock.
+	stoppedAt time.Duration
+	// timeout is that of a continuation that the stop has interrupted before any progress.
+	timeout *callTimeout
 }
 
-// continuation is a system call that the freezer has injected, to transfer the remainder of one that it has interrupted.
+// continuation is a system call that the freezer has injected, to complete one that it has interrupted.
 type continuation struct {
 	// registers are those with which the interrupted call would have returned.
 	registers  unix.PtraceRegs
+	remainder  remainder
+	timeout    *callTimeout
 	hasEntered bool
 }
 
@@ -35,6 +43,7 @@ type continuations map[int]*continuation
 
 // recordStop takes the wait status of a traced thread that has stopped.
 func (c continuations) recordStop(threadID int, status unix.WaitStatus) (stop threadStop) {
+	stop.stoppedAt = readMonotonicClock()
 	signal, isEvent := status.StopSignal(), status>>16 != 0
 	if !isEvent && signal != syscallStopSignal {
 		stop.signal = signal
@@ -48,53 +57,109 @@ func (c continuations) recordStop(threadID int, status unix.WaitStatus) (stop th
 		pending.hasEntered = true
 		return stop
 	}
+	stop.timeout = pending.timeout
 	if pending.hasEntered {
-		var registers unix.PtraceRegs
-		_ = unix.PtraceGetRegs(threadID, &registers) // fails only if the thread was killed
-		_, addedBytes, _ := decodeCall(&registers)
-		_, doneBytes, _ := decodeCall(&pending.registers)
-		setCallResult(&pending.registers, doneBytes+max(0, addedBytes))
-		const restartSystemCall = -512 // the kernel's ERESTARTSYS
-		stop.isResultFinal = addedBytes <= 0 && addedBytes != restartSystemCall
+		pending.recordResult(threadID, &stop)
 	}
 	_ = unix.PtraceSetRegs(threadID, &pending.registers) // fails only if the thread was killed
 	delete(c, threadID)
 	return stop
 }
 
+// recordResult merges the result of the injected call, which has returned, into that of the interrupted one.
+func (c *continuation) recordResult(threadID int, stop *threadStop) {
+	var registers unix.PtraceRegs
+	_ = unix.PtraceGetRegs(threadID, &registers) // fails only if the thread was killed
+	_, injectedResult, _ := decodeCall(&registers)
+	_, result, _ := decodeCall(&c.registers)
+	switch isRepetition := result < 0; {
+	case injectedResult == restartSystemCall || injectedResult == -int64(unix.EINTR):
+		stop.isResultFinal = c.timeout != nil && stop.stoppedAt >= c.timeout.deadline
+		if stop.isResultFinal && isRepetition {
+			setCallResult(&c.registers, c.timeout.result)
+		}
+		return
+	case isRepetition:
+		setCallResult(&c.registers, injectedResult)
+	case injectedResult <= 0 || c.remainder.isPeek:
+	case c.remainder.countAddress != 0:
+		addToCount(threadID, c.remainder.countAddress, uint32(injectedResult))
+	default:
+		setCallResult(&c.registers, result+injectedResult)
+	}
+	stop.isResultFinal, stop.timeout = injectedResult <= 0, nil
+}
+
 // resumeThread detaches from a stopped thread, unless a call of the thread must be completed first.
-func (c continuations) resumeThread(threadID int, stop threadStop) {
+func (c continuations) resumeThread(threadID int, stop threadStop, sampler *sleepSampler) {
 	if c[threadID] == nil && !stop.isResultFinal && !hasHandler(threadID, stop.signal) {
-		c.continueCall(threadID)
+		c.continueCall(threadID, stop, sampler)
 	}
 	request := unix.PTRACE_DETACH
-	if c[threadID] != nil {
+	if pending := c[threadID]; pending != nil {
 		request = unix.PTRACE_SYSCALL
+		if pending.timeout != nil && pending.timeout.excludesStops {
+			pending.timeout.deadline += readMonotonicClock() - stop.stoppedAt
+		}
 	}
 	_ = callPtrace(request, threadID, uintptr(stop.signal)) // fails only if the thread was killed
 }
 
 // continueCall undoes the interruption of a stopped thread's system call, where the kernel does not.
-func (c continuations) continueCall(threadID int) {
+func (c continuations) continueCall(threadID int, stop threadStop, sampler *sleepSampler) {
 	var registers unix.PtraceRegs
 	err := unix.PtraceGetRegs(threadID, &registers)
 	call, result, isReturning := decodeCall(&registers)
+	pending := continuation{registers: registers, remainder: remainder{systemCall: call}, timeout: stop.timeout}
+	var exists bool
 	switch {
 	case err != nil || !isReturning:
-		return
-	case result == -int64(unix.EINTR) && call.isUntimedWait():
-		setCallResult(&registers, restartUnlessHandled)
-	case result <= 0:
-		return
-	default:
-		remainder, exists := call.findRemainder(threadID, uint64(result))
-		if !exists {
-			return
+	case result > 0:
+		pending.remainder, exists = call.findRemainder(threadID, uint64(result))
+		if exists && pending.timeout == nil {
+			pending.timeout, _ = pending.remainder.findTimeout(threadID, stop.stoppedAt)
 		}
-		c[threadID] = &continuation{registers: registers}
-		injectCall(&registers, remainder)
+	case result == -int64(unix.EINTR):
+		if exists = pending.timeout != nil; !exists {
+			pending.timeout, exists = call.findTimeout(threadID, sampler.findCallStart(threadID, stop.stoppedAt))
+		}
+	}
+	switch {
+	case !exists:
+		return
+	case result < 0 && pending.timeout == nil:
+		setCallResult(&registers, restartUnlessHandled)
+	default:
+		c[threadID] = new(pending)
+		injectCall(&registers, pending.remainder.systemCall)
 	}
 	_ = unix.PtraceSetRegs(threadID, &registers) // fails only if the thread was killed
+}
+
+// interruptOverdueCalls ends the injected calls whose deadline has passed, and returns when to call it again.
+// Such a call is entered first, so it still returns whatever has arrived during a stop.
+func (c continuations) interruptOverdueCalls() time.Duration {
+	delay, now := time.Duration(math.MaxInt64), readMonotonicClock()
+	for threadID, pending := range c {
+		if pending.timeout == nil {
+			continue
+		}
+		delay = min(delay, max(freezePollInterval, pending.timeout.deadline-now))
+		if now < pending.timeout.deadline {
+			continue
+		}
+		if !hasTracer(threadID) {
+			delete(c, threadID)
+		} else if pending.hasEntered {
+			_ = unix.PtraceInterrupt(threadID) // fails only if the thread was killed
+		}
+	}
+	return delay
+}
+
+// hasTracer is false for a thread that has ended, by an exit or by the exec of another.
+func hasTracer(threadID int) bool {
+	return sumFields(getThreadDirectory(threadID)+"/status", "TracerPid") != 0
 }
 
 // hasHandler reports whether the thread catches signal, which may be 0. A traced thread is also woken by those that it ignores.
@@ -102,8 +167,6 @@ func hasHandler(threadID int, signal unix.Signal) bool {
 	if signal == 0 {
 		return false
 	}
-	_, rest, _ := strings.Cut(readText(getThreadDirectory(threadID)+"/status"), "\nSigCgt:\t")
-	text, _, _ := strings.Cut(rest, "\n")
-	mask, _ := strconv.ParseUint(text, 16, 64)
+	mask, _ := strconv.ParseUint(findStatusField(readText(getThreadDirectory(threadID)+"/status"), "SigCgt"), 16, 64)
 	return mask>>(signal-1)&1 != 0
 }

@@ -1,24 +1,30 @@
 package sandbox
 
 import (
-	"fmt"
+	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // blockingPrelude defines check_call, which runs call until it blocks, and unblock once the test has created the file "go".
 const blockingPrelude = `
-import fcntl, select, signal
+import errno, fcntl, select, signal, struct
 FUTEX = "202"
 DATA = bytes(range(251)) * 20000
 reader, writer = os.pipe()
 left, right = socket.socketpair()
 def read_data(descriptor): assert open(descriptor, "rb").read(len(DATA)) == DATA
+def set_timeouts(connection, seconds):
+    for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO: connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("qq", seconds, 0))
 def wait_until_blocked():
     while open(f"/proc/{os.getpid()}/stat").read().split()[2] != "S" or open(f"/proc/{os.getpid()}/syscall").read().split()[0] in (FUTEX, "running"): time.sleep(0.001)
 def check_call(call, expected, unblock):
@@ -61,14 +67,78 @@ check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_S
 }
 
 func TestPauseDoesNotEndAWaitWithATimeout(t *testing.T) {
-	p := pauseBlockedProgram(t, `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
-check_call(lambda: print("result", libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000)), None, lambda: os.write(writer, b"x"))`)
-	p.requireSuccess()
-	var violation error
-	if output := p.readOutput(); !strings.Contains(output, "result 1") {
-		violation = fmt.Errorf("output = %q, expected one event", output)
+	for name, source := range map[string]string{
+		"epoll_wait": `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
+check_call(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), 1, lambda: os.write(writer, b"x"))`,
+		"sigtimedwait": `signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+check_call(lambda: libc.sigtimedwait(b"\1" + bytes(127), None, struct.pack("qq", 1 << 62, 0)), signal.SIGHUP, lambda: os.kill(os.getpid(), signal.SIGHUP))`,
+		"semtimedop": `semaphore = libc.semget(0, 1, 0o600)
+check_call(lambda: libc.semtimedop(semaphore, struct.pack("hhh", 0, -1, 0), 1, struct.pack("qq", 600, 0)), 0, lambda: libc.semop(semaphore, struct.pack("hhh", 0, 1, 0), 1))`,
+		"recv": `set_timeouts(right, 600)
+check_call(lambda: libc.recv(right.fileno(), ctypes.create_string_buffer(16), 16, 0), 2, lambda: left.send(b"ab"))`,
+		"accept": `server = socket.create_server(("127.0.0.1", 0)); set_timeouts(server, 600)
+check_call(lambda: libc.accept(server.fileno(), None, None) > 0, True, lambda: socket.create_connection(server.getsockname()))`,
+		"send": `set_timeouts(left, 600)
+check_call(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
+		"epoll_wait that a handled signal ends": `poller = select.epoll(); signal.signal(signal.SIGUSR1, lambda *_: None)
+check_call(lambda: (libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), ctypes.get_errno()), (-1, errno.EINTR),
+    lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pauseBlockedProgram(t, source).requireSuccess()
+		})
 	}
-	require.ExpectedFailure(t, "pause-ends-timed-waits", violation)
+}
+
+func TestWaitTimesOutAlthoughItIsPausedRepeatedly(t *testing.T) {
+	for name, assertion := range map[string]string{
+		"epoll_wait":   `libc.epoll_wait(libc.epoll_create1(0), ctypes.create_string_buffer(16), 1, 1000) == 0`,
+		"sigtimedwait": `(libc.sigtimedwait(bytes(128), None, struct.pack("qq", 1, 0)), ctypes.get_errno()) == (-1, errno.EAGAIN)`,
+		"recv":         `(libc.recv(left.fileno(), ctypes.create_string_buffer(1), 1, 0), ctypes.get_errno()) == (-1, errno.EAGAIN)`,
+		"send":         `0 < left.send(DATA) < len(DATA)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startProgram(t, blockingPrelude+`set_timeouts(left, 1); signal.alarm(120); started_at = time.monotonic()
+assert `+assertion+`
+assert time.monotonic() - started_at > 0.9`, 1<<30, 1<<20)
+			p.SetShare(0.5)
+			p.requireSuccess()
+		})
+	}
+}
+
+func TestSamplerBoundsTheStartOfABlockedCall(t *testing.T) {
+	sleeper := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, sleeper.Start())
+	t.Cleanup(func() { _ = sleeper.Wait() })
+	threadID := sleeper.Process.Pid
+	// The kernel shows a thread's call only once the thread has left its CPU.
+	isInState := func(state string) bool {
+		thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
+		number, _, _ := strings.Cut(readText(getThreadDirectory(threadID)+"/syscall"), " ")
+		return thread.state == state && slices.Contains([]int64{unix.SYS_CLOCK_NANOSLEEP, unix.SYS_RESTART_SYSCALL}, parseInteger(number))
+	}
+	signalAndWait := func(signal unix.Signal, state string) {
+		require.NoError(t, unix.Kill(threadID, signal))
+		require.WaitUntil(t, "the thread has state "+state, func() bool { return isInState(state) })
+	}
+	signalAndWait(0, "S")
+	var sampler sleepSampler
+	sampler.addSample([]int{threadID})
+	firstSampleEnd := readMonotonicClock()
+	sampler.addSample([]int{threadID})
+
+	signalAndWait(unix.SIGSTOP, "T")
+	if startedAt := sampler.findCallStart(threadID, math.MaxInt64); startedAt > firstSampleEnd {
+		t.Errorf("start = %v, expected the first sample, before %v", startedAt, firstSampleEnd)
+	}
+	signalAndWait(unix.SIGCONT, "S")
+	signalAndWait(unix.SIGSTOP, "T")
+	if startedAt := sampler.findCallStart(threadID, math.MaxInt64); startedAt != math.MaxInt64 {
+		t.Errorf("start of a later sleep = %v, expected the time of the stop", startedAt)
+	}
 }
 
 // pauseBlockedProgram starts a program that uses check_call, pauses it while its call blocks, and lets it continue.

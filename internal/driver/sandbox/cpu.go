@@ -27,13 +27,12 @@ type processTimes struct{ own, children time.Duration }
 // cpuMeter sums the CPU time of all the processes that a job has had. A process
 // that exits between two samples shows only in the times of the one that reaps it.
 type cpuMeter struct {
-	total    time.Duration
-	previous map[processKey]processTimes
+	// total is the higher of sampled and the time of clock.
+	total, sampled time.Duration
+	previous       map[processKey]processTimes
 	// unreaped is the counted time of exited processes that no other's times include yet.
 	unreaped time.Duration
-	// clock is a lower bound of total once a process has been seen to ignore its children.
-	clock              taskClock
-	hasIgnoredChildren bool
+	clock    taskClock
 }
 
 func (m *cpuMeter) addSample(sample map[processKey]processTimes) {
@@ -43,13 +42,13 @@ func (m *cpuMeter) addSample(sample map[processKey]processTimes) {
 		}
 	}
 	for key, times := range sample {
-		m.total += times.own - m.previous[key].own
+		m.sampled += times.own - m.previous[key].own
 		m.unreaped -= times.children - m.previous[key].children
 	}
 	if m.unreaped < 0 {
-		m.total, m.unreaped = m.total-m.unreaped, 0
+		m.sampled, m.unreaped = m.sampled-m.unreaped, 0
 	}
-	m.previous = sample
+	m.previous, m.total = sample, max(m.total, m.sampled)
 }
 
 // measure updates the total, and returns the number of the job's threads.
@@ -62,13 +61,10 @@ func (m *cpuMeter) measure() (threadCount int) {
 		if own, err := readProcessClock(p.id); err == nil {
 			sample[processKey{p.id, p.startTime}] = processTimes{own, p.childTime}
 			threadCount += p.threadCount
-			m.hasIgnoredChildren = m.hasIgnoredChildren || p.ignoresChildren
 		}
 	}
 	m.addSample(sample)
-	if m.hasIgnoredChildren {
-		m.total = max(m.total, m.clock.readTime())
-	}
+	m.total = max(m.total, m.clock.readTime())
 	return threadCount
 }
 

@@ -31,6 +31,7 @@ type freezer struct {
 	// stops holds each thread that has reported its stop.
 	stops             map[int]threadStop
 	continuations     continuations
+	sampler           sleepSampler
 	untracedScanCount int
 	// vforkSeenAt holds when each thread was first found asleep in vfork.
 	vforkSeenAt map[int]time.Time
@@ -75,9 +76,9 @@ func (f *freezer) thaw() {
 		f.continuations = continuations{}
 	}
 	for threadID, stop := range f.stops {
-		f.continuations.resumeThread(threadID, stop)
+		f.continuations.resumeThread(threadID, stop, &f.sampler)
 	}
-	*f = freezer{continuations: f.continuations}
+	*f = freezer{continuations: f.continuations, sampler: f.sampler}
 }
 
 // recordStop takes the wait status of a traced thread that has stopped.

@@ -4,13 +4,14 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // A ptrace stop wakes a thread as a signal does. The kernel restarts most calls that had done nothing yet,
 // but one that had transferred a part of its data returns a short count, and a few return EINTR.
-// This file knows those calls, and continuation.go completes them.
+// This file and call_timeout.go know those calls, and continuation.go completes them.
 
 const (
 	// maxTransferBytes is the kernel's MAX_RW_COUNT, and maxVectorCount its UIO_MAXIOV.
@@ -19,9 +20,11 @@ const (
 	// memoryDeviceMajor is the major number of /dev/zero, /dev/full, /dev/random and /dev/urandom.
 	memoryDeviceMajor = 1
 	amd64EpollWait    = 232
-	// messageVectorOffset is that of msg_iov in struct msghdr. msg_iovlen and msg_control follow it.
+	// messageVectorOffset is that of msg_iov in struct msghdr. msg_iovlen, msg_control and msg_controllen follow it.
 	messageVectorOffset = 16
-	wordBytes           = 8
+	// A struct mmsghdr has batchEntryBytes, with msg_len at batchLengthOffset.
+	batchEntryBytes, batchLengthOffset = 64, 56
+	wordBytes                          = 8
 )
 
 type systemCall struct {
@@ -29,65 +32,97 @@ type systemCall struct {
 	arguments [6]uint64
 }
 
-// isUntimedWait reports whether a call that has returned EINTR can be repeated as it is. A timeout would start again at each stop.
-func (c systemCall) isUntimedWait() bool {
-	switch c.number {
-	case unix.SYS_SEMOP:
-		return true
-	case amd64EpollWait, unix.SYS_EPOLL_PWAIT:
-		return int32(c.arguments[3]) < 0
-	case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
-		return c.arguments[3] == 0
-	case unix.SYS_RT_SIGTIMEDWAIT:
-		return c.arguments[2] == 0
-	}
-	return false
+// remainder is a call that continues another. By default its result adds to the other's.
+type remainder struct {
+	systemCall
+	// countAddress, unless it is 0, is that of the 32-bit count to which the result adds.
+	countAddress uint64
+	// isPeek is set if the call only waits for data.
+	isPeek bool
 }
 
-// findRemainder returns a call that transfers the next part of c's data after doneBytes. It returns
-// false if nothing remains, or if c may return a short count without a signal, as a read of a pipe does.
+// findRemainder returns a call that transfers the next part of c's data after doneCount bytes or messages. It
+// returns false if nothing remains, or if c may return a short count without a signal, as a read of a pipe does.
 // The remainder of a nonblocking call is harmless: it either makes progress or fails at once.
-func (c systemCall) findRemainder(threadID int, doneBytes uint64) (remainder systemCall, exists bool) {
+func (c systemCall) findRemainder(threadID int, doneCount uint64) (next remainder, exists bool) {
 	a := c.arguments
+	next.systemCall = c
 	// buffers alternates addresses and lengths, like an array of struct iovec.
-	buffers, flags := a[1:3], a[3]
+	buffers, flags, hasControlBuffer := a[1:3], a[3], false
 	switch c.number {
+	case unix.SYS_SENDMMSG, unix.SYS_RECVMMSG:
+		return c.findBatchRemainder(threadID, doneCount)
 	case unix.SYS_GETRANDOM:
-		address, length := findNextBuffer(a[:2], doneBytes)
-		return systemCall{c.number, [6]uint64{address, length, a[2]}}, length > 0
+		next.arguments[0], next.arguments[1] = findNextBuffer(a[:2], doneCount)
+		return next, next.arguments[1] > 0
 	case unix.SYS_SENDFILE: // The kernel has advanced the offsets.
-		_, c.arguments[3] = findNextBuffer([]uint64{0, a[3]}, doneBytes)
-		return c, c.arguments[3] > 0 && statDescriptor(threadID, a[0]).Mode&unix.S_IFMT != unix.S_IFIFO
+		_, next.arguments[3] = findNextBuffer([]uint64{0, a[3]}, doneCount)
+		return next, next.arguments[3] > 0 && statDescriptor(threadID, a[0]).Mode&unix.S_IFMT != unix.S_IFIFO
 	case unix.SYS_COPY_FILE_RANGE:
-		_, c.arguments[4] = findNextBuffer([]uint64{0, a[4]}, doneBytes)
-		return c, c.arguments[4] > 0
+		_, next.arguments[4] = findNextBuffer([]uint64{0, a[4]}, doneCount)
+		return next, next.arguments[4] > 0
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV2:
 		buffers = readWords(threadID, a[1], 2*min(a[2], maxVectorCount))
 	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
-		vector := readWords(threadID, a[1]+messageVectorOffset, 3)
-		if hasControlBuffer := vector[2] != 0; hasControlBuffer && c.number == unix.SYS_RECVMSG {
-			return remainder, false // Control messages end such a call early, and recvfrom would drop them.
+		header := readWords(threadID, a[1]+messageVectorOffset, 4)
+		hasControlBuffer = header[2] != 0 && c.number == unix.SYS_RECVMSG
+		if hasControlBuffer && header[3] != 0 && inspectSocket(threadID, a[0]).family == unix.AF_UNIX {
+			return next, false // A control message may end such a call early.
 		}
-		buffers, flags = readWords(threadID, vector[0], 2*min(vector[1], maxVectorCount)), a[2]
+		buffers, flags = readWords(threadID, header[0], 2*min(header[1], maxVectorCount)), a[2]
 	}
 	switch c.number {
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITEV2:
 		if c.number == unix.SYS_PWRITEV2 && a[5]&unix.RWF_NOWAIT != 0 {
-			return remainder, false
+			return next, false
 		}
-		remainder.number = unix.SYS_WRITE
+		next.number = unix.SYS_WRITE
 	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
-		remainder.number = unix.SYS_READ
+		next.number = unix.SYS_READ
 	case unix.SYS_SENDTO, unix.SYS_SENDMSG:
-		remainder.number, flags = unix.SYS_SENDTO, flags&^unix.MSG_FASTOPEN|unix.MSG_NOSIGNAL // A partial send raises no SIGPIPE.
+		next.number, flags = unix.SYS_SENDTO, flags&^unix.MSG_FASTOPEN|unix.MSG_NOSIGNAL // A partial send raises no SIGPIPE.
 	case unix.SYS_RECVFROM, unix.SYS_RECVMSG:
-		remainder.number = unix.SYS_RECVFROM
+		next.number = unix.SYS_RECVFROM
 	default:
-		return remainder, false
+		return next, false
 	}
-	address, length := findNextBuffer(buffers, doneBytes)
-	remainder.arguments = [6]uint64{a[0], address, length, flags}
-	return remainder, length > 0 && remainder.isAllOrError(threadID)
+	address, length := findNextBuffer(buffers, doneCount)
+	next.arguments = [6]uint64{a[0], address, length, flags}
+	exists = length > 0 && next.isAllOrError(threadID)
+	if exists && hasControlBuffer {
+		return next.excludeDescriptors(threadID)
+	}
+	return next, exists
+}
+
+// excludeDescriptors limits a recvfrom to data that has arrived without descriptors, which it would drop. A second
+// recvmsg cannot take them, because the kernel has overwritten the size of the control buffer.
+func (r remainder) excludeDescriptors(threadID int) (next remainder, exists bool) {
+	socket := inspectSocket(threadID, r.arguments[0])
+	r.arguments[2] = min(r.arguments[2], max(1, socket.readableBytes))
+	if r.isPeek = socket.readableBytes == 0; r.isPeek {
+		r.arguments[3] |= unix.MSG_PEEK
+	}
+	return r, !socket.hasQueuedFiles
+}
+
+// findBatchRemainder is findRemainder for sendmmsg and recvmmsg, whose last message may be incomplete.
+func (c systemCall) findBatchRemainder(threadID int, doneCount uint64) (next remainder, exists bool) {
+	descriptor, entries, entryCount, flags, timeoutAddress := c.arguments[0], c.arguments[1], uint64(uint32(c.arguments[2])), c.arguments[3], c.arguments[4]
+	last := systemCall{unix.SYS_RECVMSG, [6]uint64{descriptor, entries + (doneCount-1)*batchEntryBytes, flags}}
+	if c.number == unix.SYS_SENDMMSG {
+		last.number, entryCount = unix.SYS_SENDMSG, min(entryCount, maxVectorCount)
+	} else if flags&unix.MSG_WAITFORONE != 0 {
+		return next, false
+	}
+	countAddress := last.arguments[1] + batchLengthOffset
+	if next, exists = last.findRemainder(threadID, uint64(readCount(threadID, countAddress))); exists {
+		next.countAddress = countAddress
+		return next, true
+	}
+	hasTimedOut := c.number == unix.SYS_RECVMMSG && timeoutAddress != 0 && slices.Max(readWords(threadID, timeoutAddress, 2)) == 0
+	c.arguments[1], c.arguments[2] = entries+doneCount*batchEntryBytes, entryCount-doneCount
+	return remainder{systemCall: c}, doneCount < entryCount && !hasTimedOut
 }
 
 // isAllOrError reports whether a blocking read, write, sendto or recvfrom ends early only for a signal, a timeout, an error or the end of the data.
@@ -97,7 +132,7 @@ func (c systemCall) isAllOrError(threadID int) bool {
 	case unix.SYS_READ:
 		return fileType == unix.S_IFCHR && unix.Major(status.Rdev) == memoryDeviceMajor
 	case unix.SYS_RECVFROM:
-		return c.arguments[3]&(unix.MSG_WAITALL|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL && isStreamSocket(threadID, c.arguments[0])
+		return c.arguments[3]&(unix.MSG_WAITALL|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL && inspectSocket(threadID, c.arguments[0]).kind == unix.SOCK_STREAM
 	default:
 		return fileType == unix.S_IFIFO || fileType == unix.S_IFSOCK || fileType == unix.S_IFCHR
 	}
@@ -125,18 +160,50 @@ func readWords(threadID int, address, count uint64) []uint64 {
 	return words
 }
 
+// readCount returns a 32-bit count in a thread's memory. Both supported architectures are little-endian.
+func readCount(threadID int, address uint64) uint32 {
+	return uint32(readWords(threadID, address, 1)[0])
+}
+
+func addToCount(threadID int, address uint64, increment uint32) {
+	data := binary.NativeEndian.AppendUint32(nil, readCount(threadID, address)+increment)
+	_, _ = unix.PtracePokeData(threadID, uintptr(address), data) // fails only if the job has unmapped the count
+}
+
 func statDescriptor(threadID int, descriptor uint64) (status unix.Stat_t) {
 	_ = unix.Stat(getThreadDirectory(threadID)+"/fd/"+strconv.Itoa(int(int32(descriptor))), &status) // A failure leaves zeros.
 	return status
 }
 
-func isStreamSocket(threadID int, descriptor uint64) bool {
-	processID := int(sumFields(getThreadDirectory(threadID)+"/status", "Tgid"))
-	duplicate, err := duplicateDescriptor(&openFile{processID: processID, descriptor: int(int32(descriptor))})
+// socketStatus is zero for a descriptor that is no socket.
+type socketStatus struct {
+	family, kind                int
+	receiveTimeout, sendTimeout time.Duration
+	readableBytes               uint64
+	// hasQueuedFiles is read after readableBytes.
+	hasQueuedFiles bool
+}
+
+func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
+	if statDescriptor(threadID, descriptor).Mode&unix.S_IFMT != unix.S_IFSOCK {
+		return status
+	}
+	directory := getThreadDirectory(threadID)
+	file := &openFile{processID: int(sumFields(directory+"/status", "Tgid")), descriptor: int(int32(descriptor)), directory: directory}
+	duplicate, err := duplicateDescriptor(file)
 	if err != nil {
-		return false
+		return status
 	}
 	defer unix.Close(duplicate)
-	socketType, _ := unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_TYPE)
-	return socketType == unix.SOCK_STREAM
+	// None of these calls fails for a connected socket, and a failure leaves zeros.
+	readTimeout := func(option int) time.Duration {
+		timeout, _ := unix.GetsockoptTimeval(duplicate, unix.SOL_SOCKET, option)
+		return convertTimeout(uint64(timeout.Sec), uint64(timeout.Usec)*uint64(time.Microsecond))
+	}
+	status.family, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	status.kind, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_TYPE)
+	status.receiveTimeout, status.sendTimeout = readTimeout(unix.SO_RCVTIMEO), readTimeout(unix.SO_SNDTIMEO)
+	readableBytes, _ := unix.IoctlGetUint32(duplicate, unix.TIOCINQ)
+	status.readableBytes, status.hasQueuedFiles = uint64(readableBytes), hasQueuedFiles(file)
+	return status
 }

@@ -8,26 +8,45 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
+// batchPrelude defines create_batch, which returns an array of struct mmsghdr with one message for each buffer.
+const batchPrelude = `
+vectors = []
+def create_batch(*buffers):
+    vectors.extend((ctypes.c_size_t * 2)(ctypes.cast(buffer, ctypes.c_void_p).value, len(buffer)) for buffer in buffers)
+    return (ctypes.c_size_t * 8 * len(buffers))(*((0, 0, ctypes.addressof(vector), 1) for vector in vectors))
+`
+
 func TestPauseDoesNotShortenAMessageCall(t *testing.T) {
 	for name, source := range map[string]string{
-		"recvmsg with a control buffer": `left.send(b"ab")
-check_call(lambda: print("complete", right.recvmsg(4, 64, socket.MSG_WAITALL)[0] == b"abcd"), None, lambda: left.send(b"cd"))`,
-		"sendmmsg": `vector = (ctypes.c_size_t * 2)(ctypes.cast(DATA, ctypes.c_void_p).value, len(DATA))
-message = (ctypes.c_size_t * 8)(0, 0, ctypes.addressof(vector), 1)
-def send_message():
-    assert libc.sendmmsg(left.fileno(), message, 1, 0) == 1
-    print("complete", message[7] == len(DATA))
-    left.close()
-check_call(send_message, None, lambda: right.makefile("rb").read())`,
+		"recvmsg with a control buffer": `left.send(DATA[:9])
+check_call(lambda: right.recvmsg(len(DATA), 64, socket.MSG_WAITALL)[0], DATA, lambda: left.sendall(DATA[9:]))`,
+		"sendmmsg": `parts = DATA[:MIB], DATA[MIB:]; batch = create_batch(*parts)
+check_call(lambda: (libc.sendmmsg(left.fileno(), batch, 2, 0), batch[0][7], batch[1][7]), (2, MIB, len(DATA) - MIB), lambda: read_data(right.detach()))`,
+		"recvmmsg": `left, right = socket.socketpair(type=socket.SOCK_DGRAM); left.send(b"a")
+parts = [ctypes.create_string_buffer(8) for _ in range(2)]; batch = create_batch(*parts)
+check_call(lambda: (libc.recvmmsg(right.fileno(), batch, 2, 0, None), parts[0].value, parts[1].value), (2, b"a", b"b"), lambda: left.send(b"b"))`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := pauseBlockedProgram(t, source)
-			p.requireSuccess()
-			var violation error
-			if output := p.readOutput(); !strings.Contains(output, "True") {
-				violation = fmt.Errorf("output = %q, expected a complete transfer", output)
-			}
-			require.ExpectedFailure(t, "pause-shortens-message-calls", violation)
+			t.Parallel()
+			pauseBlockedProgram(t, batchPrelude+source).requireSuccess()
 		})
 	}
+}
+
+func TestPauseDoesNotSplitAMessageWithDescriptors(t *testing.T) {
+	p := pauseBlockedProgram(t, `left.send(b"ab")
+def receive_message():
+    data, control, _, _ = right.recvmsg(4, 64, socket.MSG_WAITALL)
+    print("first call", data.decode())
+    if len(data) < 4:
+        rest, control, _, _ = right.recvmsg(2, 64, socket.MSG_WAITALL)
+        data += rest
+    return data, len(control)
+check_call(receive_message, (b"abcd", 1), lambda: socket.send_fds(left, [b"cd"], [reader]))`)
+	p.requireSuccess()
+	var violation error
+	if output := p.readOutput(); !strings.Contains(output, "abcd") {
+		violation = fmt.Errorf("output = %q, expected a complete transfer", output)
+	}
+	require.ExpectedFailure(t, "pause-shortens-message-calls", violation)
 }

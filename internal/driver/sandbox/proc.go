@@ -30,8 +30,6 @@ type process struct {
 	startTime               int64
 	// childTime is the CPU time of the descendants that the process has reaped.
 	childTime time.Duration
-	// ignoresChildren is set if the process ignores SIGCHLD. The kernel then adds its children's times to none.
-	ignoresChildren bool
 }
 
 func getProcDirectory(id int) string { return "/proc/" + strconv.Itoa(id) }
@@ -106,7 +104,6 @@ func listJobProcesses() (processes []process) {
 func parseProcess(id int, stat string) (p process, ok bool) {
 	// The job chooses the command name, which ends at the last parenthesis. These are the field numbers of proc_pid_stat(5).
 	const state, parentID, sessionID, childUserTime, childSystemTime, threadCount, startTime = 3, 4, 6, 16, 17, 20, 22
-	const ignoredSignals = 33
 	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
 	if len(fields) <= startTime-state {
 		return process{}, false
@@ -115,8 +112,7 @@ func parseProcess(id int, stat string) (p process, ok bool) {
 	return process{
 		id: id, state: fields[0], parentID: int(getField(parentID)), sessionID: int(getField(sessionID)),
 		threadCount: int(getField(threadCount)), startTime: getField(startTime),
-		childTime:       time.Duration(getField(childUserTime)+getField(childSystemTime)) * clockTick,
-		ignoresChildren: len(fields) > ignoredSignals-state && getField(ignoredSignals)>>(unix.SIGCHLD-1)&1 != 0,
+		childTime: time.Duration(getField(childUserTime)+getField(childSystemTime)) * clockTick,
 	}, true
 }
 
@@ -148,6 +144,13 @@ func sumFields(path string, names ...string) (sum int64) {
 		}
 	}
 	return sum
+}
+
+// findStatusField returns the value of a field, other than the first, in the content of /proc/PID/status.
+func findStatusField(status, name string) string {
+	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
 }
 
 // sumColumn returns the sum of one column of a table with a heading.

@@ -177,6 +177,9 @@ func (s *supervisor) superviseJob() Exit {
 		// The measurement must not delay a stop that is under way.
 		if isRequested, isQuiescent := s.stopper.getStatus(); isRequested == isQuiescent && readMonotonicClock() >= s.reportedAt+usageInterval {
 			s.sendEvent(event{Usage: s.measureUsage()})
+			if !isRequested && s.engine == nil {
+				s.freezer.sampler.sampleThreads()
+			}
 		}
 	}
 }
@@ -207,7 +210,7 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
 		s.endStop()
 		s.stopper.thaw()
-		return min(runTime-elapsed, budgetDelay), nil
+		return min(runTime-elapsed, budgetDelay, s.freezer.continuations.interruptOverdueCalls()), nil
 	}
 	delay, exit := s.stopJob()
 	if !hasBudget {

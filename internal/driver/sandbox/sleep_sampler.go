@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"strings"
+	"time"
+)
+
+// sampleIntervalPerThread bounds the share of a core that sampling very many threads takes.
+const sampleIntervalPerThread = 10 * time.Millisecond
+
+// threadSleep is one sleep of a thread, which the thread's count of voluntary context switches identifies.
+type threadSleep struct {
+	switchCount int64
+	firstSeenAt time.Duration
+}
+
+// sleepSampler bounds the start of each blocked call, which the kernel does not tell.
+type sleepSampler struct {
+	sleeps       map[int]threadSleep
+	nextSampleAt time.Duration
+}
+
+func (s *sleepSampler) sampleThreads() {
+	if readMonotonicClock() >= s.nextSampleAt {
+		s.addSample(listJobThreads())
+	}
+}
+
+func (s *sleepSampler) addSample(threadIDs []int) {
+	sleeps := map[int]threadSleep{}
+	for _, threadID := range threadIDs {
+		switchCount, isSleeping := readSwitchCount(threadID)
+		if previous, exists := s.sleeps[threadID]; isSleeping && exists && previous.switchCount == switchCount {
+			sleeps[threadID] = previous
+		} else if isSleeping {
+			sleeps[threadID] = threadSleep{switchCount, readMonotonicClock()}
+		}
+	}
+	s.sleeps, s.nextSampleAt = sleeps, readMonotonicClock()+time.Duration(len(threadIDs))*sampleIntervalPerThread
+}
+
+// findCallStart returns a time at which the call of a thread that stopped at stoppedAt had begun.
+func (s *sleepSampler) findCallStart(threadID int, stoppedAt time.Duration) time.Duration {
+	if sleep, exists := s.sleeps[threadID]; exists {
+		if switchCount, _ := readSwitchCount(threadID); switchCount == sleep.switchCount+1 { // The stop is one switch.
+			return sleep.firstSeenAt
+		}
+	}
+	return stoppedAt
+}
+
+func readSwitchCount(threadID int) (switchCount int64, isSleeping bool) {
+	status := readText(getThreadDirectory(threadID) + "/status")
+	return parseInteger(findStatusField(status, "voluntary_ctxt_switches")), strings.HasPrefix(findStatusField(status, "State"), "S")
+}
