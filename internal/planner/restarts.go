@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -14,6 +16,9 @@ const (
 	maxSuspectedRestarts = 2
 )
 
+// maxFailedCells bounds Restart.FailedCells.
+const maxFailedCells = 16
+
 // Durations, in milliseconds.
 const (
 	// The delay before a restart doubles from firstRestartDelay to maxRestartDelay.
@@ -21,7 +26,7 @@ const (
 	maxRestartDelay   = 30_000
 	// For avoidanceDuration after that delay, the task takes only other cells.
 	avoidanceDuration = 5_000
-	// repeatedAvoidanceDuration replaces it after a second failed attempt in a row on one cell.
+	// repeatedAvoidanceDuration replaces it from the second failed attempt on.
 	repeatedAvoidanceDuration = 10 * 60_000
 	// An interruption after restartResetDelay without one begins a new count.
 	restartResetDelay = 10 * 60_000
@@ -47,26 +52,48 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 	notBefore := now + max(0, min(firstRestartDelay<<count, maxRestartDelay, slack/4))
 	task.Restart = &ledgerpb.Restart{
 		Count: count + 1, NotBefore: notBefore, Cell: task.Cell, AvoidUntil: notBefore + max(0, min(avoidanceDuration, slack/4)),
+		FailedCells: task.Restart.GetFailedCells(),
 	}
 	return true
 }
 
-// avoidFailedCell sends the next attempt of task, a new record, to another cell than its present one, if any is eligible.
-// A cell on which jobs fail at once is the emptiest, so it would get every attempt.
+// avoidFailedCell sends the next attempt of task, a new record, to a cell on which none has failed, or else to the eligible
+// one whose failure is the oldest. A cell on which jobs fail at once is the emptiest, so it would get every attempt.
 func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
-	previous, duration := task.Restart, int64(avoidanceDuration)
-	if previous.GetCell() == task.Cell {
+	previous := task.Restart
+	failedCells := slices.DeleteFunc(slices.Clone(previous.GetFailedCells()), func(name string) bool { return name == task.Cell })
+	failedCells = append(failedCells[max(0, len(failedCells)+1-maxFailedCells):], task.Cell)
+	firstIndex := p.findFirstAvoidedCell(task, failedCells)
+	if firstIndex == len(failedCells) {
+		task.Restart = previous
+		return
+	}
+	duration := int64(avoidanceDuration)
+	if previous.GetCell() == task.Cell || firstIndex == 0 && len(failedCells) > 1 {
 		duration = repeatedAvoidanceDuration
 	}
 	task.Restart = &ledgerpb.Restart{
 		Count: previous.GetCount(), NotBefore: previous.GetNotBefore(), Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
 	}
+	if p.committer.HasVersion3() {
+		task.Restart.FailedCells = failedCells[firstIndex:]
+	}
+}
+
+// findFirstAvoidedCell returns the index of the longest suffix of failedCells that leaves task, a new record, an eligible cell. It clears task.Restart.
+func (p *Planner) findFirstAvoidedCell(task *ledgerpb.Task, failedCells []string) int {
+	task.Restart = nil
+	firstIndex := len(failedCells)
 	for cell := range p.state.Cells("") {
-		if _, isRefused := p.checkHost(task, p.fleet.cells.Get(cell.Name)); !isRefused {
-			return
+		isAllowed := len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, cell.Record.Platform)
+		if _, isRefused := p.checkHost(task, p.fleet.cells.Get(cell.Name)); isAllowed && !isRefused {
+			firstIndex = min(firstIndex, slices.Index(failedCells, cell.Name)+1)
+		}
+		if firstIndex == 0 {
+			break
 		}
 	}
-	task.Restart = previous
+	return firstIndex
 }
 
 // computeRestartSlack returns for how long the task could wait before it repeats the work since its checkpoint.
@@ -81,5 +108,6 @@ func getReadyTime(task *ledgerpb.Task) int64 {
 
 // isAvoided reports whether the cell has just made an instance of the task fail.
 func (p *Planner) isAvoided(task *ledgerpb.Task, cell *cellEntry) bool {
-	return task.Restart != nil && task.Restart.Cell == cell.name && p.getTime() < task.Restart.AvoidUntil
+	restart := task.Restart
+	return restart != nil && p.getTime() < restart.AvoidUntil && (restart.Cell == cell.name || slices.Contains(restart.FailedCells, cell.name))
 }
