@@ -159,9 +159,7 @@ func (s *State) install(change *Change) {
 	for _, cell := range change.Cells {
 		s.putCell(cell)
 	}
-	for _, task := range change.Tasks {
-		s.replaceTask(task)
-	}
+	s.replaceTasks(change)
 	for _, object := range change.Objects {
 		s.replaceObject(object)
 	}
@@ -190,6 +188,20 @@ func (s *State) install(change *Change) {
 		s.restoreSequence = s.Setting(ReconcilingKey).GetRevision()
 	}
 	s.policy = cmp.Or(change.Policy.New, s.policy)
+}
+
+// minBatchedTasks is from how many tasks of one cell a single pass over its timeline is faster than one for each.
+const minBatchedTasks = 16
+
+func (s *State) replaceTasks(change *Change) {
+	if len(change.Tasks) >= minBatchedTasks && len(change.Cells) == 1 && change.Cells[0].New != nil {
+		budget := &s.cells.Get(change.Cells[0].New.Name).Timeline
+		budget.BeginBatch()
+		defer budget.EndBatch()
+	}
+	for _, task := range change.Tasks {
+		s.replaceTask(task)
+	}
 }
 
 // putCell installs a cell's new record. install removes a deleted cell later,

@@ -133,9 +133,16 @@ func (p *Planner) prefetchRecords(tasks []*ledgerpb.Task) {
 	p.PrefetchIndexes(keys)
 }
 
+// maxExactSheddingCost bounds the product of the limits and the candidates, because each candidate walks every
+// limit several times. Beyond it, the plan has coarser limits, and later ticks hand out the load that it leaves free.
+const maxExactSheddingCost = 16_384
+
 // shedToLimits changes the plan to fit limits.
 func (c *cellPlan) shedToLimits(limits []timeline.Limit) {
 	c.budget.SetLimits(limits)
+	if len(limits)*len(c.candidates) > maxExactSheddingCost {
+		c.budget.CoarsenLimits()
+	}
 	c.extraPadding = cutPadding
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
@@ -209,28 +216,47 @@ func (c *cellPlan) revokeReservations(group []*preemptionCandidate) {
 	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return !candidate.isRunning }, func(candidate *preemptionCandidate) { c.setProfile(candidate, nil) })
 }
 
+// dropOption is what dropTasks compares of a candidate.
+type dropOption struct {
+	candidate *preemptionCandidate
+	// order is lower for a lower class, then for a lower priority, and then for a job that may be suspended.
+	order       int
+	loss, power int64
+}
+
 // dropTasks takes the profile from running candidates until none that can lose it is in an overcommit.
 func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
-	group = slices.DeleteFunc(slices.Clone(group), func(candidate *preemptionCandidate) bool { return !candidate.canLoseProfile || candidate.isDropped })
-	for len(group) > 0 {
-		step, found := c.budget.FindOvercommit(c.now)
-		if !found {
-			return
-		}
+	step, isOvercommitted := c.budget.FindOvercommit(c.now)
+	if !isOvercommitted {
+		return
+	}
+	options := c.listDropOptions(group)
+	for ; isOvercommitted && len(options) > 0; step, isOvercommitted = c.budget.FindOvercommit(step.Start) {
 		excess := max(-step.Free().Power, -step.Free().Heat)
-		getLossPerWatt := func(candidate *preemptionCandidate) int64 {
-			return c.estimateLoss(candidate) / min(excess, candidate.task.Spec.Power)
+		victimIndex, lowestLossPerWatt := 0, int64(Never)
+		for index := 0; index < len(options) && options[index].order == options[0].order; index++ {
+			if lossPerWatt := options[index].loss / min(excess, options[index].power); lossPerWatt < lowestLossPerWatt {
+				victimIndex, lowestLossPerWatt = index, lossPerWatt
+			}
 		}
-		victim := slices.MinFunc(group, func(a, b *preemptionCandidate) int {
-			return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority),
-				lifecycle.CompareBools(a.task.Spec.ForbidSuspension, b.task.Spec.ForbidSuspension), cmp.Compare(getLossPerWatt(a), getLossPerWatt(b)))
-		})
 		// Each candidate walks the timeline once. A drop only lowers the load, so none enters an overcommit later.
-		if c.isInOvercommit(victim) {
+		if victim := options[victimIndex].candidate; c.isInOvercommit(victim) {
 			c.dropCandidate(victim)
 		}
-		group = slices.DeleteFunc(group, func(candidate *preemptionCandidate) bool { return candidate == victim })
+		options = slices.Delete(options, victimIndex, victimIndex+1)
 	}
+}
+
+// listDropOptions returns the candidates of group that can still lose their profile, in ascending order.
+func (c *cellPlan) listDropOptions(group []*preemptionCandidate) (options []dropOption) {
+	for _, candidate := range group {
+		if spec := candidate.task.Spec; candidate.canLoseProfile && !candidate.isDropped {
+			order := int(candidate.rank)<<8 + int(spec.Priority)<<1 + lifecycle.CompareBools(spec.ForbidSuspension, false)
+			options = append(options, dropOption{candidate, order, c.estimateLoss(candidate), spec.Power})
+		}
+	}
+	slices.SortStableFunc(options, func(a, b dropOption) int { return cmp.Compare(a.order, b.order) })
+	return options
 }
 
 // dropCandidate takes the profile from a running candidate, from its first overcommit or the end of its grace period on.

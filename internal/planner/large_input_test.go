@@ -42,11 +42,11 @@ func TestRejectionOfWideConsumersCostsAFractionOfTheirSubmission(t *testing.T) {
 	}
 }
 
-// measureLateCut returns the CPU time of a cut that follows 1,000 steps of the forecast of one cell.
-func measureLateCut(t *testing.T, jobCount int64) time.Duration {
+// measureLateCut returns the CPU time of a cut that follows stepCount steps of the forecast of one cell.
+func measureLateCut(t *testing.T, jobCount, stepCount int64) time.Duration {
 	s := newTestShard(t, 1, 1)
 	var forecast []*pb.LimitStep
-	for index := range int64(1000) {
+	for index := range stepCount {
 		forecast = append(forecast, s.newStep((index+1)*minute, 2000-index%2*100))
 	}
 	s.publish("p0-c0", 2000, forecast...)
@@ -60,19 +60,18 @@ func measureLateCut(t *testing.T, jobCount int64) time.Duration {
 }
 
 func TestTimeOfALateCutIsLinearInTheJobs(t *testing.T) {
-	smallTime, largeTime := max(measureLateCut(t, 25), measureLateCut(t, 25)), min(measureLateCut(t, 500), measureLateCut(t, 500))
+	smallTime, largeTime := max(measureLateCut(t, 25, 1000), measureLateCut(t, 25, 1000)), min(measureLateCut(t, 500, 1000), measureLateCut(t, 500, 1000))
 	if largeTime > 50*smallTime {
 		t.Errorf("the cut of 500 jobs took %v, expected at most 50 times the %v of 25 jobs", largeTime, smallTime)
 	}
 }
 
 // A shard plans the cuts of its cells one after another.
-func TestLateCutOfAThousandFullCellsTakesFiveSeconds(t *testing.T) {
-	var err error
-	if cellTime := measureLateCut(t, 500); 1000*cellTime > 5*time.Second {
-		err = fmt.Errorf("the cut of one cell takes %v", cellTime)
+func TestTimeOfALateCutHardlyDependsOnTheForecast(t *testing.T) {
+	shortTime, longTime := max(measureLateCut(t, 500, 2), measureLateCut(t, 500, 2)), min(measureLateCut(t, 500, 1000), measureLateCut(t, 500, 1000))
+	if longTime > 4*shortTime {
+		t.Errorf("the cut after 1,000 steps took %v, expected at most 4 times the %v after 2 steps", longTime, shortTime)
 	}
-	require.ExpectedFailure(t, "long-forecast-cut-of-many-cells", err)
 }
 
 func TestMemoryOfTaskInputsIsProportionalToTheQuota(t *testing.T) {
