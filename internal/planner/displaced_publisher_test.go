@@ -4,27 +4,59 @@ import (
 	"testing"
 )
 
+// publishAs publishes p0-c0, expects it to be bound to expectedHolder, and advances beyond a validity of one second.
+func (s *testShard) publishAs(publisher string, powerWatts, validity int64, expectedHolder string) {
+	s.Helper()
+	publication := s.newPublication("p0-c0", powerWatts)
+	publication.Telemetry.Publisher, publication.Telemetry.ValidUntil = publisher, s.now+validity
+	s.tryCommand(newPublishCommand(publication))
+	expectEqual(s, "publisher", s.state.Cell("p0-c0").Record.Telemetry.Publisher, expectedHolder)
+	s.advance(second + handoverDelay)
+}
+
 func TestDisplacedPublisherTakesItsCellBackUntilAnOperatorFreesIt(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	publishAs := func(publisher string, incarnation uint64, validity int64, expectedHolder string) {
-		t.Helper()
-		publication := s.newPublication("p0-c0", 2000)
-		publication.Telemetry.Publisher, publication.Telemetry.PublisherIncarnation, publication.Telemetry.ValidUntil = publisher, incarnation, s.now+validity
-		s.tryCommand(newPublishCommand(publication))
-		expectEqual(t, "publisher", s.state.Cell("p0-c0").Record.Telemetry.Publisher, expectedHolder)
-		s.advance(second + handoverDelay)
+	for _, publisher := range []string{"first", "first", "first", "second", "second"} {
+		s.publishAs(publisher, 2000, second, publisher)
 	}
-	publishAs("first", 10, second, "first")
-	publishAs("second", 20, second, "second")
-	publishAs("third", 30, hour, "third")
-	publishAs("second", 20, hour, "second")
-	publishAs("third", 40, hour, "second")
-	publishAs("first", 10, 0, "second")
-	publishAs("first", 10, hour, "first")
-	publishAs("second", 40, hour, "first")
-	publishAs("third", 30, hour, "first")
+	s.publishAs("third", 500, hour, "third")
+	s.publishAs("second", 2000, hour, "second")
+	s.publishAs("third", 500, hour, "second")
+	s.publishAs("first", 2000, 0, "second")
+	s.publishAs("first", 2000, hour, "first")
+	s.publishAs("second", 2000, hour, "first")
+	s.publishAs("third", 2000, hour, "first")
 
-	publishAs(OperatorPublisher, 50, second, OperatorPublisher)
-	publishAs("third", 30, hour, "third")
-	publishAs("first", 60, hour, "third")
+	s.publishAs(OperatorPublisher, 2000, second, OperatorPublisher)
+	s.publishAs("third", 2000, hour, "third")
+	s.publishAs("first", 500, hour, "third")
+}
+
+func TestIntermediatePublisherDoesNotLockOutItsSuccessor(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publishAs("original", 2000, second, "original")
+	s.publishAs("intermediate", 2000, second, "intermediate")
+	s.publishAs("successor", 2000, hour, "successor")
+	s.publishAs("intermediate", 2000, hour, "successor")
+	s.publishAs("successor", 2000, hour, "successor")
+	s.publishAs("intermediate", 500, hour, "successor")
+}
+
+func TestCutDecidesBetweenPublishersOfEqualTenure(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publishAs("hardware", 2000, second, "hardware")
+	s.publishAs("other", 2000, hour, "other")
+	s.publishAs("hardware", 500, hour, "hardware")
+	s.publishAs("other", 2000, hour, "hardware")
+}
+
+func TestEstablishedPublisherKeepsItsCell(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publishAs("original", 2000, 3*hour, "original")
+	s.advance(2 * hour)
+	s.publishAs("original", 2000, second, "original")
+	s.publishAs("successor", 2000, 3*hour, "successor")
+	s.advance(establishedTenure)
+	s.publishAs("successor", 2000, hour, "successor")
+	s.publishAs("original", 500, hour, "successor")
 }

@@ -76,6 +76,8 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		telemetry := withDefaultRatings(publication, record.Telemetry)
 		if p.committer.HasVersion3() {
 			telemetry = addExtraSafety(telemetry, record.Telemetry)
+			telemetry = addTenures(now, telemetry, record.Telemetry)
+			telemetry = addContradictedForecast(now, telemetry, publication.Forecast, record)
 		}
 		record.Telemetry = advanceObservation(now, telemetry, publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
@@ -113,10 +115,40 @@ func advanceObservation(now int64, telemetry *ledgerpb.Telemetry, forecast, prev
 	return telemetry
 }
 
+// addContradictedForecast returns telemetry with its ContradictedForecast. A forecast of only future steps
+// does not tell a rise from a cut, so the step that has begun is taken from previous, the cell's last record.
+func addContradictedForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep, previous *ledgerpb.Cell) *ledgerpb.Telemetry {
+	earlierSteps := previous.Telemetry.GetContradictedForecast()
+	if len(earlierSteps) == 0 && len(previous.Limits) > 0 {
+		earlierSteps = previous.Limits[1:] // The first limit is an observation.
+	}
+	if len(forecast) == 0 || forecast[0].Start <= now || len(earlierSteps) == 0 || earlierSteps[0].Start > now {
+		return telemetry
+	}
+	index := findLimitIndex(earlierSteps, now)
+	begunStep := earlierSteps[index]
+	// A first step that the earlier forecast did not have announces the end of the cut, unless a ramp is in progress.
+	isRevised := index+1 == len(earlierSteps) || earlierSteps[index+1].Start != forecast[0].Start
+	isRamp := begunStep.Start > now-limitPromiseTime && forecast[0].Start < now+limitPromiseTime
+	if begunStep.Power <= telemetry.PowerLimit && begunStep.Heat <= telemetry.HeatLimit || isRevised && !isRamp {
+		return telemetry
+	}
+	if isRevised {
+		// The cut then holds for limitPromiseTime, because forecast[0] counts as a rise.
+		begunStep = &ledgerpb.LimitStep{Start: begunStep.Start, Power: min(begunStep.Power, forecast[0].Power-1), Heat: min(begunStep.Heat, forecast[0].Heat-1)}
+	}
+	telemetry = ledger.CopyMessage(telemetry)
+	telemetry.ContradictedForecast = append([]*ledgerpb.LimitStep{begunStep}, forecast...)
+	return telemetry
+}
+
 // convertForecast returns the limits from now on: the observed ones, or a lower
 // step of the forecast that has begun, and then the forecast.
 func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
 	present := &ledgerpb.LimitStep{Start: now, Power: telemetry.PowerLimit, Heat: telemetry.HeatLimit}
+	if len(telemetry.ContradictedForecast) > 0 {
+		forecast = telemetry.ContradictedForecast
+	}
 	if len(forecast) > 0 && forecast[0].Start <= now {
 		index := findLimitIndex(forecast, now)
 		present.Power, present.Heat = min(present.Power, forecast[index].Power), min(present.Heat, forecast[index].Heat)
