@@ -244,6 +244,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
+| A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
+| A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
+| Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
 | The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |

@@ -6,8 +6,11 @@
 
 **Cause.** For each victim, `dropTasks` walked the timeline for every candidate.
 
-**Fix.** It chooses the victim first, and walks the timeline only for that one. One such cell took 810 ms of CPU time before, and 66 to 119 ms after. The rest is one fit a job over all steps, so about 50 such cells in one publication still take 5 s (known issue `long-forecast-cut-of-many-cells`).
+**Fix.** It chooses the victim first, and walks the timeline only for that one. One such cell took 810 ms of CPU time before, and 66 to 119 ms after. The rest was one fit a job over all steps, so about 50 such cells still took 5 s.
 
-**Cost.** None; the victims are the same.
+A second fix removed that product. The shedding of a large cell plans on `Timeline.CoarsenLimits`, which is exact at the first overcommit and merges the other steps into their lowest. The ledger applies the revisions in one pass, and `dropTasks` estimates each loss once.
+A cell of 500 jobs now takes 2 to 9 ms of CPU time on a loaded host, with 1,000 steps as with 2. That covers late, immediate and alternating cuts, with equal and with distinct ends. The time still grows with the number of jobs that are shed, so 500,000 at once are at the bound of 5 s.
 
-**Test.** `planner.TestTimeOfALateCutIsLinearInTheJobs`.
+**Cost.** After such a cut, a job may at first get a slower profile than the exact limits allow, or lose a distant part of it. Later ticks plan on the exact limits.
+
+**Tests.** `planner.TestTimeOfALateCutIsLinearInTheJobs`, `planner.TestTimeOfALateCutHardlyDependsOnTheForecast` and `timeline.TestCoarseLimitsAreFewAndLowerAndKeepTheFirstOvercommit`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the first [displaced publisher](bug-displaced-publisher.md) kept a claim, even if it was gone for good.
 
-**Fix.** The telemetry lists the first and the latest seven, and each may take the cell back from a later one. Keeping only the latest would have let two wrong publishers lock the right one out.
+**Fix.** The telemetry lists the first and the latest seven, and each may take the cell back from a later one. Keeping only the latest would have let two wrong publishers lock the right one out. [Tenures](bug-former-publisher-takes-cell.md) have since replaced that order.
 
 **Test.** `TestDisplacedPublisherTakesItsCellBackUntilAnOperatorFreesIt`.

@@ -7,6 +7,6 @@ Found by an independent test of failures that other schedulers have had. One of 
 **Fix.** `avoidFailedCell` excludes the cell for 5 s, if another is eligible. That alone fails on a busy fleet, where the faulty cell is the only free one, so a
 second failure in a row excludes it for 10 minutes. Both periods are at most a quarter of the task's slack.
 
-**Cost.** A job that fails by itself may move its checkpoint, or wait for a busy cell while its own is free. Only the last cell is remembered, so two faulty cells can share a task's attempts.
+**Cost.** A job that fails by itself may move its checkpoint, or wait for a busy cell while its own is free. At first only the last cell was remembered, which [was a bug](bug-retries-alternate-between-cells.md).
 
 **Tests.** `TestRetryTakesAnotherCellAtOnce` and `TestRetryWaitsForABusyCellAfterTwoFailuresOnTheFreeOne`.
