@@ -29,7 +29,10 @@ type manualGroup struct {
 	stalledDiskName string
 	loadingNames    []string
 	assignedNames   []string
+	unassignedNames []string
 	wallOffsets     map[string]time.Duration
+
+	mayHaveOtherVoters bool
 }
 
 func newManualGroup(t *testing.T, names ...string) *manualGroup {
@@ -60,8 +63,10 @@ func (g *manualGroup) startNode(name string) {
 	g.startCount++
 	node, err := OpenNode(NodeConfig{
 		Name: name, FS: g.fs, Directory: name, Seed: g.startCount, Logger: slog.New(slog.DiscardHandler),
-		IsLoading:    func() bool { return slices.Contains(g.loadingNames, name) },
-		ListReplicas: func(uint32) []string { return g.assignedNames },
+		IsLoading: func() bool { return slices.Contains(g.loadingNames, name) },
+		GetAssignment: func(uint32) Assignment {
+			return Assignment{Servers: slices.Concat(g.assignedNames, g.unassignedNames), Replicas: g.assignedNames, MayHaveOtherVoters: g.mayHaveOtherVoters}
+		},
 		Clock: func() Instant {
 			return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now + g.wallOffsets[name])}
 		},

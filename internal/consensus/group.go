@@ -79,7 +79,7 @@ func openGroup(host *Host, config GroupConfig) (*Group, error) {
 		Limits:        config.Limits,
 		Clock:         host.readClock,
 		IsLoading:     host.config.IsLoading,
-		ListReplicas:  host.config.ListReplicas,
+		GetAssignment: host.config.GetAssignment,
 		Seed:          rand.Uint64(),
 		Logger:        host.config.Logger.With("group", config.ID),
 	})

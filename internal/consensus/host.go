@@ -30,8 +30,8 @@ type HostConfig struct {
 	// IsLoading, if set, reports whether the server still loads its state machines. Its replicas vote and
 	// append meanwhile, and pass on a leadership, so a group is ready as soon as any one server has loaded.
 	IsLoading func() bool
-	// ListReplicas, if set, returns the servers to which a group is assigned. A sole voter asks them whether it still is one.
-	ListReplicas func(group uint32) []string
+	// GetAssignment, if set, tells a restarted sole voter which servers to ask whether it still is one.
+	GetAssignment func(group uint32) Assignment
 	// OnUnknownGroup, if set, is called about once a second while a peer lists this
 	// server as a member of a group that is not open here: the server was added
 	// to the group, or lost its disk. It should open the group on an empty directory.

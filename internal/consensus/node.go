@@ -77,7 +77,7 @@ func (l Limits) withDefaults() Limits {
 }
 
 // NodeConfig configures a Node. The fields that it shares with GroupConfig and
-// HostConfig have the same meaning, and only Limits, IsLoading and ListReplicas have defaults.
+// HostConfig have the same meaning, and only Limits, IsLoading and GetAssignment have defaults.
 type NodeConfig struct {
 	Name          string
 	Group         GroupID
@@ -88,7 +88,7 @@ type NodeConfig struct {
 	Limits        Limits
 	Clock         func() Instant
 	IsLoading     func() bool
-	ListReplicas  func(group uint32) []string
+	GetAssignment func(group uint32) Assignment
 	// Seed is the source of all randomness. It must differ at every start.
 	Seed   uint64
 	Logger *slog.Logger

@@ -97,8 +97,7 @@ func (n *Node) sendPings() {
 		Membership:      n.newestMembership,
 	}}
 	n.broadcast(header)
-	unanswered, _ := n.listUnansweredReplicas()
-	for _, name := range unanswered {
+	for _, name := range n.listServersToAsk() {
 		n.messages = append(n.messages, Message{From: n.name, To: name, Header: header})
 	}
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,7 +90,7 @@ func (n *Node) checkConfirmation() {
 			highestTerm = max(highestTerm, peer.pong.GetTerm())
 		}
 	}
-	if count.trusted < computeBlockingCount(len(voters)) && !count.hasExtendedQuorum() || n.isWaitingForAssignedReplicas() {
+	if count.trusted < computeBlockingCount(len(voters)) && !count.hasExtendedQuorum() || n.isSoleVoterUnconfirmed() {
 		return
 	}
 	n.recovery.state, n.recovery.voteBarrier = RecoveryCatchingUp, highestTerm
@@ -101,51 +100,6 @@ func (n *Node) checkConfirmation() {
 	}
 	n.scheduleCampaign()
 	n.sendPings()
-}
-
-func (n *Node) isSoleVoter(membership *consensuspb.Membership) bool {
-	return len(membership.GetVoters()) == 1 && isVoter(membership, n.name)
-}
-
-// listUnansweredReplicas returns the assigned replicas that have not answered this probing sole voter, and the
-// number of all of them. Its disk may be from before they became voters, and an answer would have the newer membership.
-func (n *Node) listUnansweredReplicas() (names []string, replicaCount int) {
-	if n.recovery.state != RecoveryProbing || !n.isSoleVoter(n.newestMembership) || n.config.ListReplicas == nil || n.config.ForceRecovery {
-		return nil, 1
-	}
-	names = removeName(n.config.ListReplicas(uint32(n.config.Group)), n.name)
-	replicaCount = len(names) + 1
-	return slices.DeleteFunc(names, func(name string) bool { return n.peers.getPeer(name).hasAnswered }), replicaCount
-}
-
-func (n *Node) isWaitingForAssignedReplicas() bool {
-	unanswered, replicaCount := n.listUnansweredReplicas()
-	if n.uptime-n.recovery.startedAt < peerTimeout {
-		return len(unanswered) > 0
-	}
-	requiredCount := computeMajority(replicaCount)
-	// Half of an even number commit nothing alone. Waiting for learners among them would make a dead one a voter in effect.
-	if !slices.ContainsFunc(unanswered, func(name string) bool { return !isMember(n.newestMembership, name) }) {
-		requiredCount = computeBlockingCount(replicaCount)
-	}
-	// After a forced recovery, a majority of them may be gone for good.
-	return n.generation == firstGeneration && replicaCount-len(unanswered) < requiredCount
-}
-
-// detectFork ends any history that a former sole voter has begun on an old disk. Only this replica can have
-// committed the successor of its membership, so a log without that change was rolled back. The entries
-// that it has gained since may have the indexes and terms of different ones, which Raft would not notice.
-func (n *Node) detectFork() {
-	if n.recovery.hasForked || !n.isSoleVoter(n.membership) || n.newestMembership.GetIndex() <= n.membership.GetIndex() || n.snapshotPhase != snapshotIdle {
-		return
-	}
-	for index := max(n.delivered.Index, n.storage.base.Index) + 1; index <= n.storage.getLastIndex(); index++ {
-		if n.storage.getSlot(index).cached.GetType() == raftpb.EntryConfChange {
-			return
-		}
-	}
-	n.recovery.hasForked = true
-	n.stepDown("its disk is from a time when it was the only voter")
 }
 
 // compareWithLeader checks this log against a pong from the leader of the current term.

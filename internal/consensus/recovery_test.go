@@ -34,6 +34,8 @@ func (g *manualGroup) addVoters() {
 		require.Value(vfs.Clone(g.fs, g.fs, "a", name))
 		g.names = append(g.names, name)
 		g.startNode(name)
+	}
+	for _, name := range []string{"b", "c"} {
 		for _, change := range []MembershipChange{AddLearner, PromoteLearner} {
 			for range 10 {
 				_, _ = g.nodes["a"].ChangeMembership(change, name, PingRound{})

@@ -176,6 +176,9 @@ func (s *localReplicas) findLeader(ctx context.Context, shardID uint32) (string,
 }
 
 func (s *clusterService) SetReplicas(ctx context.Context, request *umbrav1.SetReplicasRequest) (*umbrav1.SetReplicasResponse, error) {
+	if err := s.checkReplicasAnswer(ctx, request.Shard, request.Servers); err != nil {
+		return nil, err
+	}
 	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d on %s", request.Shard, strings.Join(request.Servers, ",")))
 	_, err := s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		if err := cmp.Or(requireShard(edited, request.Shard), checkReplicas(edited, request.Servers)); err != nil {

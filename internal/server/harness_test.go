@@ -68,6 +68,9 @@ func startTestCluster(t *testing.T, serverCount int, options provision.Options) 
 		c.startServer(name)
 	}
 	c.connect()
+	for shard := range int(c.nodes["s0"].server.loadView().ShardCount) {
+		c.waitForLeader(shard)
+	}
 	c.waitUntilReady()
 	return c
 }

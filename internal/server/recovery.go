@@ -39,6 +39,9 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	if err := markRecovery(path); err != nil {
 		return err
 	}
+	if err := s.setReplicatedMarker(shardID, false); err != nil {
+		return err
+	}
 	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, HasVersion3: s.hasVersion3, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}

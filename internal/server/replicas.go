@@ -107,6 +107,9 @@ func (r *reconciler) reconcileShard(ctx context.Context, shardID uint32) error {
 		return nil
 	}
 	layout := current.Shards[shardID]
+	if err := r.updateReplicatedMarker(shardID, groupStatus, layout); err != nil {
+		r.logger.Debug("marker not saved", "shard", shardID, "error", err)
+	}
 	switch {
 	case !groupStatus.Ready:
 		r.preferredHealthySince[shardID] = time.Time{}
@@ -166,7 +169,7 @@ func (r *reconciler) changeMembership(ctx context.Context, shardID uint32, group
 		}
 	}
 	if promotableIndex >= 0 {
-		return group.ChangeMembership(ctx, consensus.PromoteLearner, learners[promotableIndex].Name)
+		return r.promoteLearner(ctx, shardID, group, learners[promotableIndex])
 	}
 	if len(learners) == 0 && !slices.Contains(desired, r.name) {
 		// The next leader removes this replica.

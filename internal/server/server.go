@@ -160,6 +160,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.retryDirectorySave)
+	s.startLoop(directoryRepairInterval, s.repairDirectoryCopies)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
@@ -205,7 +206,7 @@ func open(config Config) (*Server, error) {
 	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
 	s.metrics = newMetrics(config.Metrics)
 	s.host = consensus.NewHost(consensus.HostConfig{
-		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, IsLoading: s.isLoading.Load, ListReplicas: s.listReplicas, Logger: s.logger,
+		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, IsLoading: s.isLoading.Load, GetAssignment: s.getAssignment, Logger: s.logger,
 	})
 	s.router = router.New(router.Config{
 		Name:              s.name,

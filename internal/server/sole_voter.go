@@ -1,0 +1,120 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+)
+
+// A server that is rolled back to when it was a shard's only voter must not lead alone. This
+// file keeps the evidence against that outside the data directory; see consensus.Assignment.
+
+const directoryRepairInterval = 2 * time.Second
+
+func (s *directoryCache) getAssignment(shardID uint32) consensus.Assignment {
+	assignment := consensus.Assignment{Replicas: s.listReplicas(shardID), MayHaveOtherVoters: s.hasReplicatedMarker(shardID)}
+	for _, server := range s.loadView().Servers {
+		assignment.Servers = append(assignment.Servers, server.Name)
+	}
+	return assignment
+}
+
+// joinReplicatedMarkerPath returns the path of an empty file that exists while the shard may have a voter besides this server.
+func (s *directoryCache) joinReplicatedMarkerPath(shardID uint32) string {
+	return directory.JoinShardPath(s.credentialsDirectory, shardID) + ".replicated"
+}
+
+func (s *directoryCache) hasReplicatedMarker(shardID uint32) bool {
+	_, err := os.Stat(s.joinReplicatedMarkerPath(shardID))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *directoryCache) setReplicatedMarker(shardID uint32, exists bool) error {
+	switch path := s.joinReplicatedMarkerPath(shardID); {
+	case s.hasReplicatedMarker(shardID) == exists:
+		return nil
+	case exists:
+		return durable.WriteFile(path, nil, 0o600)
+	default:
+		return cmp.Or(os.Remove(path), durable.SyncDirectory(s.credentialsDirectory))
+	}
+}
+
+// updateReplicatedMarker removes the marker only on a leader, since any other replica may have been rolled back.
+func (s *directoryCache) updateReplicatedMarker(shardID uint32, groupStatus consensus.Status, layout *directorypb.Shard) error {
+	hasOtherVoters := slices.ContainsFunc(groupStatus.Members, func(member consensus.MemberStatus) bool { return !member.Learner && member.Name != s.name })
+	if hasOtherVoters || groupStatus.Ready && isConverged(groupStatus, layout) {
+		return s.setReplicatedMarker(shardID, hasOtherVoters)
+	}
+	return nil
+}
+
+// promoteLearner writes the marker as late as possible: from then on, a restarted sole voter needs a majority.
+func (s *directoryCache) promoteLearner(ctx context.Context, shardID uint32, group *consensus.Group, learner consensus.MemberStatus) error {
+	if learner.RecoveryState != consensus.RecoveryActive && !s.hasReplicatedMarker(shardID) {
+		return nil
+	}
+	if err := s.setReplicatedMarker(shardID, true); err != nil {
+		return err
+	}
+	return group.ChangeMembership(ctx, consensus.PromoteLearner, learner.Name)
+}
+
+// checkReplicasAnswer refuses to assign a shard to servers of which most do not answer. The shard
+// could not converge on them, and if it has one voter, that would wait for them after a restart.
+func (s *directoryCache) checkReplicasAnswer(ctx context.Context, shardID uint32, servers []string) error {
+	if slices.Equal(servers, s.listReplicas(shardID)) {
+		return nil
+	}
+	var unanswered []string
+	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
+	}) {
+		if answer.err != nil && slices.Contains(servers, answer.name) {
+			unanswered = append(unanswered, answer.name)
+		}
+	}
+	if 2*len(unanswered) > len(servers) {
+		return status.Errorf(codes.Unavailable, "servers %q do not answer, and are most of the replicas of shard %d; start them first", unanswered, shardID)
+	}
+	return nil
+}
+
+// repairDirectoryCopies sends the directory to each unreachable member of a led shard that has an
+// older one. A copy that was rolled back may name none of the servers that could be asked for it.
+func (s *localReplicas) repairDirectoryCopies(ctx context.Context) {
+	unreachable := map[string]bool{}
+	for _, group := range s.listLedGroups() {
+		for _, member := range group.Status().Members {
+			if member.RecoveryState == consensus.RecoveryUnknown {
+				unreachable[member.Name] = true
+			}
+		}
+	}
+	current := s.loadView()
+	for name := range unreachable {
+		// The next round repeats a failed exchange.
+		_, _ = callServer(s.directoryCache, name, func(control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			answer, err := control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision})
+			if err != nil || answer.Revision >= current.Revision {
+				return answer, err
+			}
+			return control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision, Directory: current.Directory.Directory})
+		})
+	}
+}
