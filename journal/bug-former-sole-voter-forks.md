@@ -9,7 +9,18 @@
 **Fix.** It first pings the replicas that the directory assigns, and waits for all of them, or after 2 s for a majority. If it learns of a membership whose first change its log lacks, it discards
 that log: what it has appended since may have the index and the term of other entries.
 
-**Cost.** A sole voter that restarts while its shard grows needs a majority of the assigned servers. Two cases can still acknowledge tasks that are lost, until a peer reaches the server. Its directory
-may be rolled back too, and then nothing on it names a peer. And after a restore or a forced recovery it waits for only 2 s, because the assigned servers may be gone for good.
+That left three cases, which a second fix addressed:
 
-**Tests.** `consensus.TestFormerSoleVoterWaitsForTheAssignedReplicas`, and `consensus.TestFormerSoleVoterWithAnOldAssignmentDiscardsItsHistory`, which has the expected failure.
+- With the credentials directory rolled back too, nothing named a peer, and the server led before their pings arrived. It now pings every server that it knows, and listens for 500 ms.
+  A server that knew only itself could then never fetch the directory, so a leader sends it to each unreachable member that has an older one.
+- The exceptions for a dead learner, and for the time after a restore or a forced recovery, also applied to a log that was rolled back to such a time. A file in the credentials
+  directory, written before the first promotion, now ends both. A forced recovery removes it, and so does the leader of a shard that has shrunk to one replica.
+
+**Cost.** Every start of a sole voter takes 500 ms longer. One that restarts while its shard grows needs a majority of the assigned servers.
+
+**What has no fix.** Take a single server that restarts, and the same machine, restored whole from that moment after the cluster has grown, and cut off. Disks and messages are equal in both, and
+the first must lead. So the second does too, until a peer reaches it. Requiring a majority of the servers in the directory would narrow this to clusters of one. It was rejected, because a single server
+with joined but unused peers, or the survivor of a lost quorum, would not survive a restart, and could not remove those peers either.
+
+**Tests.** `consensus.TestFormerSoleVoterWaitsForTheAssignedReplicas`, the tests in `sole_voter_test.go` of `consensus` and `server`, and
+`consensus.TestFormerSoleVoterWithAnOldAssignmentDiscardsItsHistory`, which has the expected failure.
