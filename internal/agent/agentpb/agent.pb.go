@@ -125,9 +125,11 @@ type SessionRequest struct {
 	// The agent has a SpecCache, so updates may omit a large spec that the stream has carried. Read from the first request only.
 	CachesSpecs bool `protobuf:"varint,10,opt,name=caches_specs,json=cachesSpecs,proto3" json:"caches_specs,omitempty"`
 	// The agent accepts tasks in a partial update. Read from the first request only.
-	JoinsTasks    bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinsTasks bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
+	// The address of a server that the agent cannot reach. Instead of a redirect to it, the server relays the session. Read from the first request only.
+	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -195,6 +197,13 @@ func (x *SessionRequest) GetJoinsTasks() bool {
 	return false
 }
 
+func (x *SessionRequest) GetUnreachableAddress() string {
+	if x != nil {
+		return x.UnreachableAddress
+	}
+	return ""
+}
+
 type NumberedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the agent, and unique among the reports of report.cell.
@@ -252,7 +261,7 @@ func (x *NumberedReport) GetReport() *ledgerpb.Report {
 type SessionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader's ledger clock when it sent the response, in Unix milliseconds.
-	// It is set in every response except a redirect.
+	// It is set in every response except a redirect, or one with is_relayed.
 	LedgerTime int64 `protobuf:"varint,1,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	// A cell may appear more than once; its updates are in ledger order.
 	Updates []*ScheduleUpdate `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
@@ -263,8 +272,10 @@ type SessionResponse struct {
 	Refusals []*RegistrationRefusal `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// Set with ledger_time. Agents pace their reconnections by it.
 	ShardCellCount uint32 `protobuf:"varint,6,opt,name=shard_cell_count,json=shardCellCount,proto3" json:"shard_cell_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The only field of the first response in a relayed session.
+	IsRelayed     bool `protobuf:"varint,70,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
@@ -337,6 +348,13 @@ func (x *SessionResponse) GetShardCellCount() uint32 {
 		return x.ShardCellCount
 	}
 	return 0
+}
+
+func (x *SessionResponse) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 // ScheduleUpdate changes the schedule of one cell: its record, the started
@@ -792,7 +810,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x16LocatePlatformsRequest\x12\x1c\n" +
 	"\tplatforms\x18\x01 \x03(\tR\tplatforms\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xe3\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x94\x02\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
@@ -800,10 +818,11 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\fcaches_specs\x18\n" +
 	" \x01(\bR\vcachesSpecs\x12\x1f\n" +
 	"\vjoins_tasks\x18\x1e \x01(\bR\n" +
-	"joinsTasks\"V\n" +
+	"joinsTasks\x12/\n" +
+	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb9\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xd8\x02\n" +
 	"\x0fSessionResponse\x12\x1f\n" +
 	"\vledger_time\x18\x01 \x01(\x03R\n" +
 	"ledgerTime\x125\n" +
@@ -811,7 +830,9 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x19.umbra.agent.ReportResultR\aresults\x121\n" +
 	"\bredirect\x18\x04 \x01(\v2\x15.umbra.agent.RedirectR\bredirect\x12<\n" +
 	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\x12(\n" +
-	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xb2\x03\n" +
+	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18F \x01(\bR\tisRelayed\"\xb2\x03\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
