@@ -287,6 +287,9 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 	}
 	defer file.Close()
 	end := min(part.start+segmentSize, part.file.size)
+	if t.isCacheable(part.file) {
+		waitForWrites(file)
+	}
 	offset, err := findData(file, part.start)
 	if err == nil && offset < end && t.isCacheable(part.file) {
 		err = writeBackRange(file, part.start, segmentSize)

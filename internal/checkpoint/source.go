@@ -19,8 +19,8 @@ const defaultRacyWindow = 1100 * time.Millisecond
 //
 //   - A write in the same timestamp tick as the previous one leaves the change
 //     time as it was. So a file changed within the racy window is never cached.
-//   - write(2) sets the change time before it copies. So the capture first calls
-//     lseek(SEEK_DATA), which waits for the inode lock that the write holds.
+//   - write(2) sets the change time before it copies. So the capture first
+//     waits for the inode lock that the write holds.
 //   - A store through mmap sets the change time only when it faults on a clean
 //     page. So the capture writes the file's dirty pages back before reading,
 //     which write-protects them: every later store faults.
@@ -78,6 +78,12 @@ func (s *Source) hasReliableChangeTimes() (bool, error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+// waitForWrites returns once the writes to file that are in progress have ended. An O_DIRECT overwrite holds the
+// inode lock only shared. removexattr(2) takes it exclusively before any check, and changes nothing for an absent name.
+func waitForWrites(file *os.File) {
+	_ = unix.Fremovexattr(int(file.Fd()), "user.umbra.absent") // It always fails.
 }
 
 // writeBackRange writes back the dirty pages of a range of file.
