@@ -165,7 +165,7 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 	countCopies := func(version *ledgerpb.ListedVersion) int { return min(len(version.Holders), ledger.RequiredCopies) }
 	chosen := candidates[len(candidates)-1]
 	for _, earlier := range slices.Backward(candidates) {
-		if countCopies(earlier) > countCopies(chosen) && (haveCommonHolder(chosen, earlier) || m.canBePoint(chosen, earlier.Checkpoint)) {
+		if countCopies(earlier) > countCopies(chosen) && (m.isUnacknowledged(chosen, earlier) || m.canBePoint(chosen, earlier.Checkpoint)) {
 			chosen = earlier
 		}
 	}
@@ -174,6 +174,12 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 		return nil
 	}
 	return chosen
+}
+
+// isUnacknowledged reports whether the inventories show that version has not replaced earlier. A holder of both may
+// only have missed the news, so version must also lack copies if one disk, or each without an inventory, had one.
+func (m *Manager) isUnacknowledged(version, earlier *ledgerpb.ListedVersion) bool {
+	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+max(1, m.countCellsWithoutInventory("")) < ledger.RequiredCopies
 }
 
 // canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.
