@@ -39,12 +39,22 @@ type versionPlan struct {
 	isSuccess bool
 }
 
+// pauseInstance pauses the instance, and takes over what it has staged.
+func (w *workspace) pauseInstance(ctx context.Context, workDone int64) error {
+	outputs, err := w.instance.Pause(ctx, workDone)
+	if err != nil {
+		return err
+	}
+	w.stagedOutputs = append(w.stagedOutputs, outputs...)
+	if cooperating, isCooperating := w.instance.(driver.Cooperating); isCooperating && cooperating.MustRestart() {
+		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
+	}
+	return nil
+}
+
 // planVersion chooses the instant that a capture of the paused instance stores: the present one, or else its resume point.
 func (w *workspace) planVersion(operation *core.Operation, hasFailed bool) versionPlan {
 	cooperating, isCooperating := w.instance.(driver.Cooperating)
-	if isCooperating && cooperating.MustRestart() {
-		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
-	}
 	present := versionPlan{workDone: operation.WorkDone, addedOutputs: w.stagedOutputs}
 	switch {
 	case operation.Purpose == core.PurposeResult && !hasFailed:
@@ -65,6 +75,11 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	isPrecopy := operation.Purpose == core.PurposePrecopy
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
+	}
+	if operation.ExitedProgram != nil {
+		if err := w.recordExit(ctx, operation); err != nil {
+			return err
+		}
 	}
 	partialOutputs, err := w.prepareResult(ctx, operation, result)
 	if err != nil {
@@ -88,11 +103,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		}
 	})
 	defer resume()
-	outputs, err := w.instance.Pause(ctx, operation.WorkDone)
-	if err != nil {
+	if err := w.pauseInstance(ctx, operation.WorkDone); err != nil {
 		return err
 	}
-	w.stagedOutputs = append(w.stagedOutputs, outputs...)
 	plan := w.planVersion(operation, operation.HasFailed || result.Failure != "")
 	plan.addedOutputs, result.OutputsAheadCount = slices.Concat(plan.addedOutputs, partialOutputs), uint64(len(partialOutputs))
 	request := checkpoint.CaptureRequest{
@@ -124,6 +137,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	}
 	if !isPrecopy {
 		result.Outputs, result.UnsavedWork = plan.addedOutputs, operation.WorkDone-plan.workDone
+		w.lastVersion, w.hasUnstoredResult = snapshot.Version, false
 		if len(plan.addedOutputs) > 0 {
 			w.stagedOutputs = nil
 		}
@@ -178,11 +192,15 @@ func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
 
 // describeImage returns the image in the state tree that request captures or repeats. It is nil except in process mode.
 func (w *workspace) describeImage(ctx context.Context, operation *core.Operation, request checkpoint.CaptureRequest) *ledgerpb.Image {
-	imaging, isImaging := w.instance.(driver.Imaging)
-	if !isImaging || !ledger.HasProcessLayout(w.job.Task.Spec) {
+	if !ledger.HasProcessLayout(w.job.Task.Spec) {
 		return nil
 	}
-	image, failure := imaging.DescribeImage()
+	var image *ledgerpb.Image
+	var failure string
+	imaging, isImaging := w.instance.(driver.Imaging)
+	if isImaging {
+		image, failure = imaging.DescribeImage()
+	}
 	if request.RepeatStateOf != nil {
 		snapshot, _ := w.cell.store.GetSnapshot(request.Object, *request.RepeatStateOf) // The capture fails without it, unless it is the empty tree.
 		image = describeSnapshot(snapshot).Image

@@ -15,7 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
-	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -78,14 +77,14 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
 	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
-	c.keepOrphanedLogs()
+	var recoveryErr error
+	config.ExitedPrograms, recoveryErr = c.recoverWorkspaces(exits)
 	storedObjects, err := c.store.ListObjects()
 	for _, id := range storedObjects {
 		config.StoredObjects = append(config.StoredObjects, uint64(id))
 	}
 	c.core = core.NewCell(config, c)
-	// No instance outlives its agent, so the directories of the last process are garbage.
-	return c, errors.Join(err, filetree.Remove(c.getJobsDirectory()), c.inputCache.Clear())
+	return c, errors.Join(err, recoveryErr, c.inputCache.Clear())
 }
 
 func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }

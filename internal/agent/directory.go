@@ -28,7 +28,7 @@ const (
 //	cells/CELL/probe           written and removed by a probe of the disk
 //	cells/CELL/scrubbed        the id of the object that the scrub read last
 //	cells/CELL/store/OBJECT/   the chunk store
-//	cells/CELL/jobs/TASK/      the directories of an instance; removed at each start
+//	cells/CELL/jobs/TASK/      the directories of an instance; removed at each start, unless it has an exitRecord
 type dataDirectory struct {
 	lock   *os.File
 	diskID uint64

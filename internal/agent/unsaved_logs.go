@@ -21,19 +21,16 @@ func (c *cell) getLogDirectory(id checkpoint.ObjectID, epoch uint64) string {
 	return c.store.GetLogDirectory(id)
 }
 
-// keepOrphanedLogs moves the logs of the instances that ended with the previous
+// keepOrphanedLogs moves the logs in the directory of an instance that ended with the previous
 // process into the store. They are deleted from there unless the schedule names them.
-func (c *cell) keepOrphanedLogs() {
-	entries, _ := os.ReadDir(c.getJobsDirectory()) // A cell that has run no job lacks the directory.
-	for _, entry := range entries {
-		job := locateDirectories(filepath.Join(c.getJobsDirectory(), entry.Name()))
-		id, parseErr := strconv.ParseUint(entry.Name(), 10, 64)
-		// Directories that were only prepared for a move have no scratch directory.
-		if _, err := os.Stat(job.ScratchDirectory); err != nil || parseErr != nil {
-			continue
-		}
-		if err := errors.Join(joblog.MarkCrash(getLogDirectory(job)), c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job))); err != nil {
-			c.agent.Logger.Warn("keep logs", "cell", c.name, "id", id, "error", err)
-		}
+func (c *cell) keepOrphanedLogs(directory string) {
+	job := locateDirectories(directory)
+	id, parseErr := strconv.ParseUint(filepath.Base(directory), 10, 64)
+	// Directories that were only prepared for a move have no scratch directory.
+	if _, err := os.Stat(job.ScratchDirectory); err != nil || parseErr != nil {
+		return
+	}
+	if err := errors.Join(joblog.MarkCrash(getLogDirectory(job)), c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job))); err != nil {
+		c.agent.Logger.Warn("keep logs", "cell", c.name, "id", id, "error", err)
 	}
 }

@@ -43,12 +43,15 @@ type workspace struct {
 	// resumePoint is the last version that was restored, or captured in a consistent state.
 	resumePoint checkpoint.Version
 	resumeWork  int64
-	// capturedOutputs is the outputs of the last version that was restored or captured, other than
+	// capturedOutputs is the outputs of lastVersion, the last that was restored or captured, other than
 	// a pre-copy. stagedOutputs lists the later ones, which only a version of the present state may add.
+	lastVersion     checkpoint.Version
 	capturedOutputs *checkpoint.AppendOnlyDirectory
 	stagedOutputs   []*umbrav1.Output
 	// initialShortageCount is the cell's shortageCount at the creation of the workspace.
 	initialShortageCount int64
+	// hasUnstoredResult is set from the writing of an exitRecord until the capture of the result.
+	hasUnstoredResult bool
 
 	// Guarded by the cell's mutex.
 	epoch                 uint64
@@ -97,7 +100,9 @@ func getLogDirectory(job driver.Job) string {
 // removeWorkspaces stops every instance of a closed cell whose operations have ended, and keeps the logs of programs.
 func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
-		err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
+		if !w.hasUnstoredResult { // The next process stores it.
+			err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
+		}
 	}
 	return errors.Join(err, c.inputCache.Clear())
 }
@@ -136,7 +141,8 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
 	restored, err := w.restoreDirectories(ctx, ledger.GetResumePoint(task))
 	if err == nil {
-		w.capturedOutputs, err = c.store.ReadAppendOnlyDirectory(checkpoint.ObjectID(w.taskID), getVersion(restored), driver.OutputDirectoryName)
+		w.lastVersion = getVersion(restored)
+		err = w.readCapturedOutputs()
 	}
 	if err == nil {
 		err = w.stageInputs(ctx, task)
@@ -162,6 +168,11 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	w.beginMetering(task)
 	c.reachPoint(ctx, fault.PointStarted, w.arrival)
 	return restored, nil
+}
+
+func (w *workspace) readCapturedOutputs() (err error) {
+	w.capturedOutputs, err = w.cell.store.ReadAppendOnlyDirectory(checkpoint.ObjectID(w.taskID), w.lastVersion, driver.OutputDirectoryName)
+	return err
 }
 
 func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Checkpoint) (restored *ledgerpb.Content, err error) {
@@ -200,6 +211,7 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 		w.instance.Stop()
 	}
 	w.staging.Release()
+	removeExitRecord(w.directory)
 	if keepsLogs {
 		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}

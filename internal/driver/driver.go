@@ -66,6 +66,12 @@ type Preparing interface {
 	CheckImage(requirements []byte) error
 }
 
+// Reopening is a [Driver] whose jobs leave their results in their directories.
+type Reopening interface {
+	// Reopen returns a [Cooperating] instance for the directories of a job that has exited under an earlier agent process.
+	Reopen(job Job) (Instance, error)
+}
+
 // Job describes one instance. The agent creates its directories before Start,
 // except for those of scratch files and logs, and removes them all after Instance.Stop.
 type Job struct {

@@ -36,6 +36,8 @@ type Config struct {
 	StoredObjects []uint64
 	// Exits lists the exits that an earlier process saved. Some may be obsolete.
 	Exits []*ledgerpb.ExitReport
+	// ExitedPrograms lists the last Operation.ExitedProgram of each instance whose directories have survived, and that Exits lacks.
+	ExitedPrograms []*ExitedProgram
 	// ScrubInterval is the time in which every copy is read once. Zero disables scrubbing.
 	ScrubInterval int64
 	// ScrubbedID is the object that the scrub of an earlier process read last, or 0.
@@ -94,7 +96,10 @@ func NewCell(config Config, effects Effects) *Cell {
 	for _, exit := range config.Exits {
 		c.getJob(exit.Instance.TaskId).restoreExit(exit)
 	}
-	c.config.StoredObjects, c.config.Exits = nil, nil
+	for _, program := range config.ExitedPrograms {
+		c.getJob(program.Task.Id).restoreExitedProgram(program)
+	}
+	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms = nil, nil, nil
 	return c
 }
 

@@ -27,7 +27,8 @@ type commit struct {
 
 	// replicas is the object's replicas when replication began; nil before that,
 	// and when it must be repeated.
-	replicas []*ledgerpb.Replica
+	replicas             []*ledgerpb.Replica
+	replicationStartedAt int64
 	// probeAt is when the planner is next told that replication is slow.
 	probeAt  int64
 	receipts []*ledgerpb.Receipt
@@ -184,6 +185,7 @@ func (c *Cell) startCapture(j *job) {
 	}
 	if pending.purpose == PurposeResult {
 		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt}
+		operation.ExitedProgram = j.describeExitedProgram()
 	}
 	if partCount > 1 {
 		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
@@ -247,6 +249,7 @@ func (c *Cell) startReplication(j *job) {
 		return
 	}
 	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()
+	pending.replicationStartedAt = c.now
 	j.wakeBy(pending.probeAt)
 	c.limitHandoff(j)
 	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain})
@@ -298,6 +301,9 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 				return
 			}
 		}
+	}
+	if len(result.Receipts) == len(operation.Cells) {
+		j.lastReplicationTime = c.now - pending.replicationStartedAt
 	}
 	if pending.purpose == PurposePrecopy {
 		c.completePrecopy(j)

@@ -107,6 +107,8 @@ type Operation struct {
 	HasFailed bool
 	// Exit is how the job has ended, in the capture of a result.
 	Exit *ledgerpb.StoredExit
+	// ExitedProgram, if set, is saved before that capture. The operation owns it.
+	ExitedProgram *ExitedProgram
 	// KeepsLogs tells a stop that the instance has ended without a final checkpoint or result, so that
 	// its logs stay with the object. It tells a deletion to leave those logs.
 	KeepsLogs bool

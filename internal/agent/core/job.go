@@ -84,6 +84,9 @@ type instance struct {
 	commitSlotAt                      int64
 	hasCommitSlot, hasBegunCheckpoint bool
 
+	// lastReplicationTime is what the last replication took in which every receiver verified the version.
+	lastReplicationTime int64
+
 	commit *commit
 	report pendingReport
 	retry  backoff

@@ -1,12 +1,10 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -81,16 +79,24 @@ func TestTimeoutThatFindsTheJobEndedYieldsToItsExit(t *testing.T) {
 
 func TestExitSurvivesACrashBeforeItsResultIsStored(t *testing.T) {
 	h := newHarness(t)
-	h.startLimitedProgram()
+	task, object := h.startLimitedProgram()
+	h.elapse(second)
 	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
 	h.cell.Advance(h.now)
-	h.elapse(second)
+	interrupted := h.findOperation(core.OperationCapture)
 
-	var violation error
-	if h.savedExits[1] == nil {
-		violation = errors.New("the exit is not saved while its result is being captured")
+	restarted := newDisconnectedHarness(t, core.Config{ExitedPrograms: []*core.ExitedProgram{interrupted.ExitedProgram}})
+	if retained := restarted.cell.ListRetained(); len(retained) != 1 {
+		t.Fatalf("retained = %v, expected the exited instance", retained)
 	}
-	require.ExpectedFailure(t, "crash-while-storing-result", violation)
+	restarted.connect(task, object)
+	restarted.capture(core.PurposeResult)
+	restarted.replicate("a", "b")
+
+	exit := takeReport(restarted, (*pb.Report).GetExit)
+	if exit.ExitCode != 0 || exit.WorkDone != 100*watt*second || exit.Result.Content.Sequence <= interrupted.Content.Sequence {
+		t.Errorf("exit = %v, expected a success after 1 s, with a sequence above %d", exit, interrupted.Content.Sequence)
+	}
 }
 
 func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {

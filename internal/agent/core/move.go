@@ -22,6 +22,10 @@ const (
 	// Receivers sync what the source has synced. So a replication within storeTimeFactor
 	// times the round's storeTime has not stalled, and would take as long again.
 	storeTimeFactor = 3
+	// Nor has one within replicationTimeFactor times the instance's last. That may have been
+	// a whole state, so it extends the wait to at most maxSlowReceiverWait.
+	replicationTimeFactor = 2
+	maxSlowReceiverWait   = 5_000
 	// A large pre-copy is sent and restored in parts, while the later ones are captured.
 	minPartBytes = 32 << 20
 	maxPartCount = 16
@@ -170,7 +174,7 @@ func (c *Cell) limitHandoff(j *job) {
 		m.storeTime = c.now - m.roundStartedAt - j.commit.pausedTime
 	}
 	if j.commit.purpose == PurposeHandoff && m.mayResume && m.resumptionCount < maxResumptions && j.grace == nil {
-		m.resumeAt = c.now + max(handoffTimeout, storeTimeFactor*m.storeTime)
+		m.resumeAt = c.now + max(handoffTimeout, storeTimeFactor*m.storeTime, min(replicationTimeFactor*j.lastReplicationTime, maxSlowReceiverWait))
 		j.wakeBy(m.resumeAt)
 	}
 }

@@ -1,11 +1,9 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -59,9 +57,24 @@ func TestHandoffIsKeptIfOnlyTheReceiversDisksAreSlow(t *testing.T) {
 		h.elapse(700)
 		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 1e6})
 	}
-	var err error
-	if len(takeReports(h, (*pb.Report).GetCheckpoint)) == 0 {
-		err = errors.New("the handoff was discarded, although it took no longer than each pre-copy")
+	takeReport(h, (*pb.Report).GetCheckpoint)
+}
+
+func TestJobResumesOnceHandoffTakesTwiceAsLongAsLastReplication(t *testing.T) {
+	for replicationTime, expectedPause := range map[int64]int64{700: 1_400, 10_000: 5_000} {
+		h := newHarness(t)
+		task, _ := h.startJob(1, hour)
+		task.Move = newMove(7)
+		h.put(task)
+		for h.findOperation(core.OperationCapture).Purpose == core.PurposePrecopy {
+			h.capture(core.PurposePrecopy)
+			h.elapse(replicationTime)
+			h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 1e6})
+		}
+		h.capture(core.PurposeHandoff)
+		h.elapse(expectedPause - 1)
+		h.expectPower(0)
+		h.elapse(1)
+		h.expectPower(100 * watt)
 	}
-	require.ExpectedFailure(t, "slow-receivers-repeat-handoff", err)
 }

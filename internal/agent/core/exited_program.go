@@ -1,0 +1,44 @@
+package core
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// ExitedProgram is an instance whose program has exited, and whose result is only in its directories.
+// It lets another process capture that result. Its JSON form is stored.
+type ExitedProgram struct {
+	// Task has only the identity of the task and the instance, and an empty Spec.Exec.
+	Task *ledgerpb.Task       `json:"task"`
+	Exit *ledgerpb.ExitReport `json:"exit"`
+	// LastSequence is that of the last capture that has begun.
+	LastSequence           uint64            `json:"last_sequence"`
+	Outputs                []*umbrav1.Output `json:"outputs"`
+	OutputCount            uint64            `json:"output_count"`
+	UnannouncedOutputCount int               `json:"unannounced_output_count"`
+}
+
+// describeExitedProgram returns nil unless the job is a program that has exited by itself.
+func (j *job) describeExitedProgram() *ExitedProgram {
+	if j.phase != phaseExited || !j.hasEnded || j.origin.Spec.Exec == nil {
+		return nil
+	}
+	return &ExitedProgram{
+		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, Spec: &ledgerpb.Spec{Exec: &umbrav1.ExecJob{}}},
+		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence,
+		Outputs: slices.Clip(j.outputs), OutputCount: j.outputCount, UnannouncedOutputCount: j.unannouncedOutputCount,
+	}
+}
+
+// restoreExitedProgram recreates the instance that program describes.
+func (j *job) restoreExitedProgram(program *ExitedProgram) {
+	j.directoryOwner = program.Task
+	j.instance = instance{
+		phase: phaseExited, epoch: program.Task.Epoch, origin: program.Task, exit: program.Exit, hasEnded: true, lastSequence: program.LastSequence,
+		outputs: program.Outputs, outputCount: program.OutputCount, unannouncedOutputCount: program.UnannouncedOutputCount,
+		commit: &commit{purpose: PurposeResult},
+	}
+}
