@@ -90,10 +90,22 @@ func (n *Node) isVoteUnsynced() bool {
 	return n.state.Vote != raft.None && (durable.Term != n.state.Term || durable.Vote != n.state.Vote)
 }
 
-// isWaitingForDisk reports whether a vote that this replica has cast or requested is being synced. No
-// estimate of a slow disk is reliable, and a candidate that gives up discards the votes that follow.
+// isWaitingForDisk reports whether a vote that this replica has cast, or that a candidate needs, is being synced.
+// No estimate of a slow disk is reliable, and a new campaign discards the votes that follow.
 func (n *Node) isWaitingForDisk() bool {
-	return n.isVoteUnsynced() || n.role == raft.StateCandidate && n.uptime < n.election.candidateSince+maxCandidacy && n.needsUnsyncedVote()
+	return n.isVoteUnsynced() || n.hasRecentCandidate() && n.needsUnsyncedVote()
+}
+
+// hasRecentCandidate reports whether the current term has a candidate that is worth waiting for. The
+// time for peers is shared among their campaigns, so one that cannot win does not postpone this replica forever.
+func (n *Node) hasRecentCandidate() bool {
+	if n.role == raft.StateCandidate {
+		return n.uptime < n.election.candidateSince+maxCandidacy
+	}
+	return n.uptime < n.election.leaderMessageAt+maxCandidacy && slices.ContainsFunc(n.peers.otherMembers, func(name string) bool {
+		peer := n.peers.getPeer(name)
+		return n.isReachable(peer) && peer.pong.GetCandidate() && peer.pong.GetTerm() == n.state.Term
+	})
 }
 
 // needsUnsyncedVote reports whether a peer is syncing its vote, and the other voters with fast disks
