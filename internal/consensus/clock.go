@@ -14,7 +14,8 @@ const (
 	// maxSlewPerTick is how fast trusted time follows a small correction of the wall clock.
 	maxSlewPerTick = TickInterval / 10
 	// A step of a majority's wall clocks reaches trusted time once it has lasted for as long as it is
-	// large, or for maxStepDelay. A wrong step forward would expire every deadline that it passes.
+	// large, or for maxStepDelay. A wrong step forward would expire every deadline that it passes,
+	// so for such a step maxStepDelay begins only when no voter's wall clock shows trusted time any more.
 	maxStepDelay = 15 * time.Second
 )
 
@@ -39,6 +40,8 @@ type clockMonitor struct {
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
 	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
 	step, steppedAt time.Duration
+	// contradictedAt is the last time, during a step forward, at which a voter's wall clock agreed with origin.
+	contradictedAt time.Duration
 	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
 	isConfirmed bool
 	// isTrusted says that the wall clock also still agrees with origin, or has stepped with the majority.
@@ -64,7 +67,11 @@ func (c *clockMonitor) measureStepAge(now Instant) time.Duration {
 // isStepRecent reports whether the present step may still be an error that is about to be corrected.
 func (c *clockMonitor) isStepRecent(now Instant) bool {
 	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
-	return c.step != 0 && !isReturn && now.Monotonic-c.steppedAt < min(c.step.Abs(), maxStepDelay)
+	delayStart := c.steppedAt
+	if c.contradictedAt != 0 {
+		delayStart = max(delayStart, c.contradictedAt)
+	}
+	return c.step != 0 && !isReturn && now.Monotonic-c.steppedAt < c.step.Abs() && now.Monotonic-delayStart < maxStepDelay
 }
 
 // clockSample bounds a peer's origin; the bounds differ by the round trip.
@@ -115,6 +122,9 @@ func (n *Node) checkClock(now Instant) {
 		case peer.clock == clockSample{} || now.Monotonic-peer.clock.takenAt > peerTimeout || !peer.clock.isConclusive(origin):
 		case peer.clock.refutes(origin):
 			disagreeingCount++
+			if step > 0 && !peer.clock.refutes(clock.origin) {
+				clock.contradictedAt = max(clock.contradictedAt, peer.clock.takenAt)
+			}
 			if peer.pong.GetClockTrusted() && peer.pong.GetClockStepNanoseconds() == 0 {
 				refutingCount++
 			}
