@@ -42,6 +42,8 @@ type peer struct {
 	snapshotPing uint64
 	// snapshotBytes of the latest snapshot were sent to the peer, which has not caught up since.
 	snapshotBytes int64
+	// progressAt is the uptime at which snapshotBytes or the peer's log last grew.
+	progressAt time.Duration
 }
 
 func (s *peerSet) getPeer(name string) *peer {
@@ -160,6 +162,9 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	roundTrip := now.Monotonic - sentAt
 	if from.pong != nil && roundTrip > from.roundTrip {
 		roundTrip = from.roundTrip + min(roundTrip-from.roundTrip, pingInterval)/8
+	}
+	if pong.GetLastIndex() > from.pong.GetLastIndex() {
+		from.progressAt = n.uptime
 	}
 	from.header = header
 	from.pong = pong

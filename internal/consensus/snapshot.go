@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 )
+
+// catchUpStallTimeout allows for the verification and the loading of a snapshot, which show no progress.
+const catchUpStallTimeout = 5 * time.Minute
 
 // snapshotPhase is the progress of an incoming snapshot.
 //
@@ -55,15 +59,27 @@ func (n *Node) BeginSnapshot(to string, position Position) (Message, error) {
 	}}, err
 }
 
-// computeRetentionLimit adds the part of a snapshot that has been sent to MaxRetainedBytes.
-// With a fixed limit, the entries after a large snapshot would be gone by the time it
-// arrived, and so would those after the next one. A transfer that stalls adds nothing.
+// computeRetentionLimit extends MaxRetainedBytes for a member that catches up from a snapshot. With a fixed
+// limit, the entries after a large or slow snapshot would be gone by the time it arrived, and so would those
+// after the next one. The extension is the part of the snapshot that has been sent or, while the member makes
+// progress, the free disk space. That falls as the log grows, so no number of groups fills the disk.
 func (n *Node) computeRetentionLimit() int64 {
-	var snapshotBytes int64
+	var extraBytes int64
 	for _, name := range n.peers.otherMembers {
-		snapshotBytes = max(snapshotBytes, n.peers.getPeer(name).snapshotBytes)
+		peer := n.peers.getPeer(name)
+		extraBytes = max(extraBytes, peer.snapshotBytes)
+		if peer.snapshotBytes > 0 && n.uptime-peer.progressAt < catchUpStallTimeout {
+			if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
+				extraBytes = max(extraBytes, int64(usage.AvailBytes))
+			}
+		}
 	}
-	return n.config.Limits.MaxRetainedBytes + snapshotBytes
+	return n.config.Limits.MaxRetainedBytes + extraBytes
+}
+
+func (n *Node) recordSnapshotProgress(to string, sentBytes int64) {
+	peer := n.peers.getPeer(to)
+	peer.snapshotBytes, peer.progressAt = sentBytes, n.uptime
 }
 
 // FinishSnapshot reports the end of a transfer that TakeSnapshotRequests asked for.

@@ -68,7 +68,7 @@ func (g *Group) sendSnapshot(ctx context.Context, to string) error {
 	defer conn.Close()
 	defer g.closeWhenUnreachable(ctx, conn, to)()
 	return writeSnapshot(&countingConn{Conn: conn, report: func(byteCount int64) {
-		g.updateNode(func(node *Node) { node.peers.getPeer(to).snapshotBytes = byteCount })
+		g.updateNode(func(node *Node) { node.recordSnapshotProgress(to, byteCount) })
 	}}, message, snapshot)
 }
 
