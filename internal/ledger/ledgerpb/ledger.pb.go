@@ -3601,8 +3601,11 @@ type Telemetry struct {
 	// If the forecast had only future steps, and the observation was below a step of an earlier
 	// forecast that had begun: that step, and then the forecast as it was published.
 	ContradictedForecast []*LimitStep `protobuf:"bytes,73,rep,name=contradicted_forecast,json=contradictedForecast,proto3" json:"contradicted_forecast,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The lowest limits of the forecast's steps that had ended by ledger time, if they are below the observed ones.
+	// They may still be ahead if that time is wrong. Its start is 0.
+	LowestPastStep *LimitStep `protobuf:"bytes,95,opt,name=lowest_past_step,json=lowestPastStep,proto3" json:"lowest_past_step,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -3799,6 +3802,13 @@ func (x *Telemetry) GetPublishedAt() int64 {
 func (x *Telemetry) GetContradictedForecast() []*LimitStep {
 	if x != nil {
 		return x.ContradictedForecast
+	}
+	return nil
+}
+
+func (x *Telemetry) GetLowestPastStep() *LimitStep {
+	if x != nil {
+		return x.LowestPastStep
 	}
 	return nil
 }
@@ -4728,7 +4738,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\xd0\a\n" +
+	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\x93\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4761,7 +4771,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11former_publishers\x18F \x03(\v2\x1d.umbra.ledger.FormerPublisherR\x10formerPublishers\x12\x19\n" +
 	"\bbound_at\x18G \x01(\x03R\aboundAt\x12!\n" +
 	"\fpublished_at\x18H \x01(\x03R\vpublishedAt\x12L\n" +
-	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\"=\n" +
+	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\x12A\n" +
+	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStep\"=\n" +
 	"\x0fFormerPublisher\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x03R\x06tenure\"K\n" +
@@ -4962,13 +4973,14 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	19, // 58: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
 	35, // 59: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
 	36, // 60: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	39, // 61: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 62: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	36, // 61: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 62: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 63: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

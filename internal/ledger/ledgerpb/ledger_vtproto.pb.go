@@ -3089,6 +3089,18 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LowestPastStep != nil {
+		size, err := m.LowestPastStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.ContradictedForecast) > 0 {
 		for iNdEx := len(m.ContradictedForecast) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ContradictedForecast[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4995,6 +5007,10 @@ func (m *Telemetry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LowestPastStep != nil {
+		l = m.LowestPastStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13777,6 +13793,42 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContradictedForecast = append(m.ContradictedForecast, &LimitStep{})
 			if err := m.ContradictedForecast[len(m.ContradictedForecast)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 95:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestPastStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LowestPastStep == nil {
+				m.LowestPastStep = &LimitStep{}
+			}
+			if err := m.LowestPastStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
