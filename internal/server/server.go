@@ -215,6 +215,7 @@ func open(config Config) (*Server, error) {
 		FindAddress:       func(name string) string { return s.loadView().FindServer(name).GetAddress() },
 		AuthorizeAgent:    s.authorizeAgent,
 		OpenScheduledTask: s.openScheduledTask,
+		PaceCall:          func() { s.gateway.PaceCall() },
 		Metrics:           s.metrics.registry,
 		Logger:            s.logger,
 	})

@@ -51,3 +51,6 @@ func (p pacer) waitForTurn(cancelled <-chan struct{}) bool {
 		return false
 	}
 }
+
+// PaceCall waits for the turn of a call that has arrived within a stream.
+func (g *Gateway) PaceCall() { g.callPacer.waitForTurn(nil) }

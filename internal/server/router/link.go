@@ -175,6 +175,9 @@ func (s *peerService) Forward(stream shardpb.PeerService_ForwardServer) error {
 				return
 			}
 			for _, call := range request.Calls {
+				if paceCall := s.router.config.PaceCall; paceCall != nil {
+					paceCall()
+				}
 				go func() {
 					answer := s.router.serveCall(ctx, call)
 					// The end of ctx is the end of the link, not the call's own error.

@@ -34,6 +34,8 @@ type Config struct {
 	AuthorizeAgent func(ctx context.Context, cell, platform string) (shardID uint32, err error)
 	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.
 	OpenScheduledTask func(*ledgerpb.Task) (*ledgerpb.Task, error)
+	// PaceCall, if set, runs before each call that another server has forwarded. It alone may block, which holds that server back.
+	PaceCall func()
 	// Metrics, if set, receives the metrics of the hosted replicas.
 	Metrics prometheus.Registerer
 	// Logger defaults to slog.Default().
