@@ -12,11 +12,28 @@ import (
 
 // queueCursor is a position in one queue during a fill.
 type queueCursor struct {
+	list *waiterList
+	// waiter is nil at the end. entry is its entry, or nil once the cursor goes by memory.
+	waiter    *waiter
 	entry     *listEntry
 	score     int64
 	missCount int
 	// skipCount counts the waiters whose memory is not vacant. The queues are by power, so those say nothing about the next.
 	skipCount int
+}
+
+// advanceWaiter moves the cursor to the next waiter: by rank, or after maxBackfillCount skipped ones from the least memory on.
+func (c *queueCursor) advanceWaiter() {
+	switch {
+	case c.entry == nil:
+		c.waiter = c.list.findNextBySize(byMemory, c.waiter)
+	case c.entry.next == nil:
+		c.waiter = nil
+	case c.skipCount == maxBackfillCount:
+		c.entry, c.waiter = nil, c.list.findNextBySize(byMemory, nil)
+	default:
+		c.entry, c.waiter = c.entry.next, c.entry.next.waiter
+	}
 }
 
 // fill gives the free load of one cell to waiters.
@@ -84,7 +101,8 @@ func (f *fill) updateFreeLoad() {
 // appendCursors appends a cursor for each queue in one row that has one of sizes, and a waiter that fits.
 func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int, sizes uint64) []queueCursor {
 	for mask := queues.occupied[row] & sizes; mask != 0; mask &= mask - 1 {
-		if cursor := (queueCursor{entry: queues.rows[row][bits.TrailingZeros64(mask)].first}); f.seekFittingWaiter(&cursor) {
+		list := &queues.rows[row][bits.TrailingZeros64(mask)]
+		if cursor := (queueCursor{list: list, waiter: list.first.waiter, entry: list.first}); f.seekFittingWaiter(&cursor) {
 			cursors = append(cursors, cursor)
 		}
 	}
@@ -109,9 +127,9 @@ func (f *fill) fillFromRow(row int) bool {
 			}
 		}
 		cursor := &cursors[first]
-		entry := cursor.entry
-		cursor.entry = entry.next
-		if w := entry.waiter; f.isWithinFreeLoad(w) && !f.offerLoad(w) {
+		w := cursor.waiter
+		cursor.advanceWaiter()
+		if f.isWithinFreeLoad(w) && !f.offerLoad(w) {
 			cursor.missCount++
 			f.missCount++
 		}
@@ -131,8 +149,8 @@ func (f *fill) isWithinFreeLoad(w *waiter) bool {
 // Its score is its slack for each unit of power; the lowest starts first. Dividing by power gives a large free load to a large
 // task, because small ones find capacity anywhere.
 func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
-	for ; cursor.entry != nil && cursor.missCount < maxMissesPerQueue; cursor.entry = cursor.entry.next {
-		w := cursor.entry.waiter
+	for ; cursor.waiter != nil && cursor.missCount < maxMissesPerQueue; cursor.advanceWaiter() {
+		w := cursor.waiter
 		if w.rank > f.maxRank && w.tier != tierUrgent {
 			f.hasSkipped = true
 			return false
@@ -142,8 +160,10 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			continue
 		}
 		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetVacancy().Memory {
+			if cursor.entry == nil {
+				return false
+			}
 			if cursor.skipCount++; cursor.skipCount%(maxBackfillCount/maxMissesPerQueue) == 0 {
-				cursor.missCount++
 				f.planner.committer.AddCost(1)
 			}
 			continue

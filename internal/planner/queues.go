@@ -340,7 +340,7 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 		usage.reserved = usage.reserved.Plus(promotedLoad)
 		usage.reservedWork += promotedWork
 		target := p.findTier(task, &usage)
-		if target >= w.tier && w.tier != tierOverQuota {
+		if target >= w.tier && w.tier != tierOverQuota && !backfill.isBySize {
 			break
 		}
 		if target >= w.tier || !backfill.isAllowed(now, task, owner) {

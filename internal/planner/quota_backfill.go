@@ -20,6 +20,9 @@ type quotaBackfill struct {
 	// lastMiss is the argument of the last skipWaiter. position is the last waiter that was skipped or ignored.
 	lastMiss, position *waiter
 	skipCount          int
+	// After maxBackfillCount, the pass goes on from the smallest waiters: byPower, and then byWork.
+	isBySize bool
+	order    sizeOrder
 }
 
 // getNextWaiter returns the next waiter of owner that may fit, or nil.
@@ -27,16 +30,38 @@ func (b *quotaBackfill) getNextWaiter(owner *tenant) *waiter {
 	switch {
 	case owner.demoted == nil:
 		return nil
+	case b.isBySize:
+		return b.getNextBySize(&owner.demoted.list)
 	case b.position == nil:
 		return owner.demoted.list.first.waiter
 	}
-	for entry := b.position.tenantEntry.next; entry != nil && b.skipCount < maxBackfillCount; entry = entry.next {
+	for entry := b.position.tenantEntry.next; entry != nil; entry = entry.next {
+		if b.skipCount >= maxBackfillCount {
+			b.beginOrder(byPower)
+			return b.getNextBySize(&owner.demoted.list)
+		}
 		if w := entry.waiter; b.lastMiss == nil || w.power < b.lastMiss.power || w.work < b.lastMiss.work {
 			return w
 		}
 		b.ignoreWaiter(entry.waiter)
 	}
 	return nil
+}
+
+func (b *quotaBackfill) beginOrder(order sizeOrder) {
+	b.isBySize, b.order = true, order
+	b.position, b.skipCount = nil, 0
+}
+
+func (b *quotaBackfill) getNextBySize(list *waiterList) *waiter {
+	if b.skipCount >= maxBackfillCount {
+		if b.order == byWork {
+			return nil
+		}
+		b.beginOrder(byWork)
+	}
+	b.position = list.findNextBySize(b.order, b.position)
+	return b.position
 }
 
 // ignoreWaiter leaves w in its tier, without restricting the waiters behind it.

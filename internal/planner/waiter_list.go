@@ -13,6 +13,8 @@ import (
 type waiterList struct {
 	first *listEntry
 	runs  btree.Map[int64, *listRun]
+	// bySize is nil until findNextBySize needs it, and whenever the list is empty.
+	bySize *sizeIndex
 }
 
 // listEntry is the membership of a waiter in one list. Its run is nil while it is in none.
@@ -40,6 +42,7 @@ func (e *listEntry) getKey() int64 {
 // insert adds w to the list through entry, which is in no list.
 func (l *waiterList) insert(entry *listEntry, w *waiter, key int64) {
 	*entry = listEntry{waiter: w}
+	l.bySize.addWaiter(w)
 	l.runs.Descend(key, func(_ int64, run *listRun) bool {
 		entry.previous, entry.run = run.last, run
 		return false
@@ -78,6 +81,10 @@ func (e *listEntry) remove() {
 		if e.previous == nil || e.previous.run != run {
 			run.list.runs.Delete(run.key)
 		}
+	}
+	run.list.bySize.removeWaiter(e.waiter)
+	if run.list.first == nil {
+		run.list.bySize = nil
 	}
 	// Stale links would keep a chain of finished waiters in memory.
 	*e = listEntry{waiter: e.waiter}
