@@ -34,7 +34,7 @@ const (
 type Decider interface {
 	// ReviewBlockedTask commits the next decision of a consumer that has a failed producer, or no unfinished one.
 	ReviewBlockedTask(now int64, task *ledgerpb.Task)
-	// ExpediteTask commits an earlier Task.NeededBy for a task that is not blocked.
+	// ExpediteTask commits another Task.NeededBy for a task that is not blocked.
 	ExpediteTask(now int64, task *ledgerpb.Task, neededBy int64)
 }
 
@@ -49,6 +49,8 @@ type Graph struct {
 	// reviews has the consumers that may be ready or have a failed producer, expedites the tasks whose
 	// latest finish may have become earlier, and markers the producers whose marker may be obsolete.
 	reviews, expedites, markers btree.Set[uint64]
+	// relaxations has the producers whose latest finish may have become later.
+	relaxations btree.Set[uint64]
 }
 
 type consumer struct {
@@ -67,7 +69,7 @@ type producer struct {
 	removedCount int
 	id           uint64
 	isLive       bool
-	// neededBy never increases, so that the end of a consumer costs nothing.
+	// neededBy increases only after an update, so that the end of a consumer costs nothing.
 	neededBy int64
 }
 
@@ -110,6 +112,8 @@ func (g *Graph) observeConsumer(old, task *ledgerpb.Task) {
 	case isBlocked:
 		if !wasBlocked {
 			g.addEdges(task)
+		} else if task.Spec.Deadline > old.Spec.Deadline {
+			g.queueRelaxations(task)
 		}
 		g.reviews.Insert(task.Id)
 		g.expedites.Insert(task.Id)
@@ -144,6 +148,7 @@ func (g *Graph) removeEdges(task *ledgerpb.Task) {
 		}
 		delete(g.producers, node.id)
 		g.expedites.Delete(node.id)
+		g.relaxations.Delete(node.id)
 		if g.HasMarker(node.id) {
 			g.markers.Insert(node.id)
 		}
@@ -227,7 +232,9 @@ func (g *Graph) GetNeededBy(task *ledgerpb.Task) int64 {
 }
 
 // HasWork reports whether Tick has anything to do.
-func (g *Graph) HasWork() bool { return g.reviews.Len()+g.expedites.Len()+g.markers.Len() > 0 }
+func (g *Graph) HasWork() bool {
+	return g.reviews.Len()+g.expedites.Len()+g.relaxations.Len()+g.markers.Len() > 0
+}
 
 // Tick works until the committer's cost limit.
 func (g *Graph) Tick(now int64) {
@@ -236,6 +243,8 @@ func (g *Graph) Tick(now int64) {
 		// A consumer is younger than its producers, so descending ids visit each task once.
 		if id, found := g.expedites.PopMax(); found {
 			g.expediteTask(now, id)
+		} else if id, found := g.relaxations.PopMax(); found {
+			g.relaxProducer(now, g.producers[id])
 		}
 		if id, found := g.reviews.PopMin(); found {
 			g.reviewConsumer(now, g.state.Task(id))
@@ -268,13 +277,50 @@ func (g *Graph) expediteTask(now int64, id uint64) {
 		}
 		return
 	}
-	spec := task.Spec
-	latestFinish := max(1, min(spec.Deadline, cmp.Or(neededBy, spec.Deadline))-spec.Duration*(100+handoffPercent)/100-handoffMargin)
+	spec, latestFinish := task.Spec, g.computeProducerFinish(task)
 	g.committer.AddCost(int64(len(spec.Pipeline.BlockerIds)))
 	for _, producerID := range spec.Pipeline.BlockerIds {
 		if node := g.producers[producerID]; node.isLive && latestFinish < node.neededBy {
 			node.neededBy = latestFinish
 			g.expedites.Insert(producerID)
 		}
+	}
+}
+
+// computeProducerFinish returns when the producers of a blocked task should finish.
+func (g *Graph) computeProducerFinish(task *ledgerpb.Task) int64 {
+	spec := task.Spec
+	return max(1, min(spec.Deadline, cmp.Or(g.GetNeededBy(task), spec.Deadline))-spec.Duration*(100+handoffPercent)/100-handoffMargin)
+}
+
+func (g *Graph) queueRelaxations(blocked *ledgerpb.Task) {
+	for _, node := range g.consumers[blocked.Id].producers {
+		g.relaxations.Insert(node.id)
+	}
+}
+
+// relaxProducer computes again when a producer is needed. It commits that or, if the producer is blocked, passes it on.
+func (g *Graph) relaxProducer(now int64, node *producer) {
+	task := g.state.Task(node.id)
+	if task == nil {
+		return
+	}
+	neededBy := int64(timeline.Forever)
+	// Consumers are usually updated from the first on, so the last one ends the search.
+	for _, blocked := range slices.Backward(node.compactConsumers()) {
+		g.committer.AddCost(1)
+		if neededBy = min(neededBy, g.computeProducerFinish(g.state.Task(blocked.id))); neededBy <= node.neededBy {
+			break
+		}
+	}
+	node.neededBy = neededBy
+	if neededBy >= task.Spec.Deadline {
+		neededBy = 0
+	}
+	if ledger.IsBlocked(task) {
+		g.committer.AddCost(int64(len(task.Spec.Pipeline.BlockerIds)))
+		g.queueRelaxations(task)
+	} else if neededBy != task.NeededBy {
+		g.decider.ExpediteTask(now, task, neededBy)
 	}
 }
