@@ -50,13 +50,11 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
 	result, hasNewCells := &ledgerpb.Result{}, false
 	for _, publication := range command.Publications {
-		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
-		cell := p.fleet.cells.Get(publication.Cell)
+		var record *ledgerpb.Cell
+		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
 		if cell != nil {
 			record = lifecycle.CopyCell(cell.Record)
-		} else if p.state.Setting(ledger.GetRetiredCellKey(publication.Cell)) != nil {
-			continue
-		} else if command.SkipsNewCells {
+		} else if record, isRetired = p.state.NewCellRecord(publication.Cell, publication.Platform); !isRetired && command.SkipsNewCells {
 			hasNewCells = true
 			continue
 		}
@@ -67,7 +65,9 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		}
 		publication, refusal := bindPublication(now, record.Telemetry, publication)
 		if refusal != nil {
-			result = refusal
+			if !isRetired {
+				result = refusal
+			}
 			continue
 		}
 		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
@@ -81,7 +81,11 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		}
 		record.Telemetry = advanceObservation(now, telemetry, publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if err := p.commitLimits(now, cell, record); err != nil {
+		if isRetired {
+			transaction := p.committer.NewTransaction(now)
+			transaction.Settings = []*ledgerpb.Setting{ledger.NewRetirementMarker(transaction, record)}
+			result = p.committer.CommitResult(transaction, result)
+		} else if err := p.commitLimits(now, cell, record); err != nil {
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 		}
 	}

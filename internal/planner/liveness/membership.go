@@ -22,9 +22,11 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 			"if the cluster was created again, restart the agent with an empty data directory", registration.Cell, registration.ScheduleSequence, m.state.Sequence())
 	}
 	cell := m.state.Cell(registration.Cell)
-	record := &ledgerpb.Cell{Name: registration.Cell, Platform: registration.Platform}
+	var record *ledgerpb.Cell
 	if cell != nil {
 		record = lifecycle.CopyCell(cell.Record)
+	} else {
+		record = m.newCellRecord(now, registration)
 	}
 	if record.Agent == nil && m.state.IsReconciling() {
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
@@ -63,6 +65,21 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 		transaction.Tasks = m.restartLostInstances(now, cell, registration)
 	}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+// newCellRecord returns the record of a cell that does not exist. A retired one gets its last publication if
+// that is still valid, without the rises that have begun since, because no publication has observed those.
+func (m *Monitor) newCellRecord(now int64, registration *ledgerpb.Registration) *ledgerpb.Cell {
+	record, _ := m.state.NewCellRecord(registration.Cell, registration.Platform)
+	if now >= record.Telemetry.GetValidUntil() {
+		record.Telemetry, record.Limits = nil, nil
+	}
+	for _, step := range record.Limits {
+		if step.Start <= now {
+			step.Power, step.Heat = min(step.Power, record.Telemetry.PowerLimit), min(step.Heat, record.Telemetry.HeatLimit)
+		}
+	}
+	return record
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks
@@ -149,6 +166,6 @@ func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
 	record.Deleted = true
 	transaction := m.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
-	transaction.Settings = []*ledgerpb.Setting{{Key: ledger.GetRetiredCellKey(name), Value: []byte{1}, Revision: transaction.Sequence}}
+	transaction.Settings = []*ledgerpb.Setting{ledger.NewRetirementMarker(transaction, record)}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
