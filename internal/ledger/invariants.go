@@ -12,6 +12,8 @@ import (
 const (
 	// MaxTasksPerCell bounds the tasks that run on, are reserved on or move to one cell.
 	MaxTasksPerCell = 512
+	// MaxSlotWaiters more may be reserved on it while they wait for the slots of evicted jobs. That needs version 3 of the directory.
+	MaxSlotWaiters = 64
 	// MaxSegments bounds the segments of one reservation.
 	MaxSegments = 256
 	// MaxListedOutputs bounds the outputs that a checkpoint lists. Its result tree holds them all.
@@ -131,7 +133,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 		return fmt.Errorf("cell %q at time %d: reserved=%+v limit=%+v: %w",
 			name, max(now, step.Start), step.Reserved, step.Limit, ErrOvercommitted)
 	}
-	if cell.TaskCount() > MaxTasksPerCell {
+	if cell.TaskCount() > MaxTasksPerCell+MaxSlotWaiters || cell.HasMoreInstances(MaxTasksPerCell) {
 		return fmt.Errorf("cell %q has %d tasks, limit %d: %w", name, cell.TaskCount(), MaxTasksPerCell, ErrOvercommitted)
 	}
 	if cell.JobCount > 0 && cell.isLost {

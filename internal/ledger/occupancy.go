@@ -41,6 +41,17 @@ func (c *Cell) GetVacancy() timeline.Load {
 	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount())})
 }
 
+// HasMoreInstances reports whether the cell exceeds MaxTasksPerCell, and more than count of its tasks have started.
+func (c *Cell) HasMoreInstances(count int) bool {
+	if c.TaskCount() <= MaxTasksPerCell {
+		return false
+	}
+	for range c.StartedTasks {
+		count--
+	}
+	return count < 0
+}
+
 // ComputeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
 func ComputeReservedBytes(spec *ledgerpb.Spec) int64 {
@@ -217,7 +228,8 @@ func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	}
 	cell, now := s.cells.Get(cellName), change.Transaction.Time
 	occupation := GetOccupation(task, cellName)
-	if shortfall := occupation.Load.FindShortfall(cell.GetVacancy().Plus(occupation.Load)); IsStarted(task) && shortfall.IsFound() {
+	memory := timeline.Load{Memory: occupation.Load.Memory}
+	if shortfall := memory.FindShortfall(cell.GetVacancy().Plus(memory)); IsStarted(task) && shortfall.IsFound() {
 		return describeShortfall(cell, now, shortfall)
 	}
 	// The window is checked once. Instances that the same transaction delays may extend into it.

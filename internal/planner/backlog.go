@@ -310,7 +310,8 @@ func (p *Planner) checkStart(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	if cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
 		return cause, true
 	}
-	return p.checkHost(task, p.fleet.cells.Get(task.Cell))
+	cell := p.fleet.cells.Get(task.Cell)
+	return p.checkHostInService(task, cell, cell.isSchedulable || lifecycle.KeepsWindow(cell.Record, task))
 }
 
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.

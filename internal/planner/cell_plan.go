@@ -34,8 +34,9 @@ type cellPlan struct {
 	suspendedTasks []*ledgerpb.Task
 	// grants is the storage of the candidates' original profiles.
 	grants []timeline.Grant
-	// incoming is the profile of the task that planPreemption has added.
-	incoming []timeline.Grant
+	// incoming is the profile of the task that planPreemption has added, and incomingID its id.
+	incoming   []timeline.Grant
+	incomingID uint64
 	// incomingOccupation is that task's footprint on the timeline.
 	incomingOccupation timeline.Grant
 	// changedCount counts the changed candidates. droppedWork sums the work done by
@@ -49,6 +50,8 @@ type cellPlan struct {
 	graceEnd int64
 	// evictsOverruns lets preemptNone take the footprint of overrunning jobs, which costs them their unsaved work.
 	evictsOverruns bool
+	// mayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
+	mayAwaitSlot bool
 }
 
 // preemptionCandidate is a task with a reservation on the cell.

@@ -124,9 +124,12 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
 	for level := preemptByDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
-			target, found = lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, true
-			displaced = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+			target, displaced = plan.nominateMove(task)
+			found = true
 		}
+	}
+	if target.Cell == nil {
+		quotaVictims = nil
 	}
 	return found && p.confirmMove(now, task, transferTime) &&
 		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, mergeRevisions(quotaVictims, displaced)...)

@@ -134,7 +134,12 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cause, bool) {
-	isEligible := cell.isSchedulable && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
+	return p.checkHostInService(task, cell, cell.isSchedulable)
+}
+
+// checkHostInService is checkHost with isInService in place of cell.isSchedulable.
+func (p *Planner) checkHostInService(task *ledgerpb.Task, cell *cellEntry, isInService bool) (lifecycle.Cause, bool) {
+	isEligible := isInService && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
 		(cell.canHostAll || ledger.CanHost(cell.Record, task)) && !p.isAvoided(task, cell) && p.replicas.CanRestore(task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
 	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }

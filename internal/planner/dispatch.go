@@ -93,7 +93,7 @@ func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 		return
 	}
 	for _, old := range slices.Collect(cell.Tasks()) {
-		if ledger.HasAdvanceReservation(old) {
+		if ledger.HasAdvanceReservation(old) && !lifecycle.KeepsWindow(cell.Record, old) {
 			task := lifecycle.CopyTask(old)
 			p.revokeReservation(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
 			_ = p.committer.CommitTasks(now, task)

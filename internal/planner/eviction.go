@@ -15,7 +15,7 @@ import (
 // reservation is revoked, and an instance is fenced and later resumes from its checkpoint.
 //
 // An eviction for a window in the future is scheduled: the instance keeps its profile until that window,
-// whose start fences it. The timeline has the memory of both meanwhile, so no third task can reserve it.
+// whose start fences it. The timeline has the footprint of both meanwhile, so no third task can reserve it.
 
 // addOccupants completes the candidates of the plan for a task that needs footprint. It adds the
 // instances without a profile, and the advance reservations that only hold storage on the cell.
@@ -49,6 +49,9 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 // timeline and at present, and reports whether it has.
 func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
 	immediateFootprint, vacancy := getImmediateFootprint(c.now, task, c.cell, occupation), c.cell.GetVacancy()
+	if c.mayAwaitSlot && !lifecycle.IsImmediate(c.now, occupation.Start) {
+		vacancy.Slots += ledger.MaxSlotWaiters
+	}
 	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Slots <= vacancy.Slots
 	for {
 		shortfall, time := c.budget.FindShortfall(occupation)
@@ -140,6 +143,7 @@ func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, reason
 	task := lifecycle.CopyTask(candidate.task)
 	if candidate.isEvictionScheduled {
 		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
+		c.planner.addEvictor(task, c.incomingID)
 	} else {
 		lifecycle.ReleaseCell(c.now, task)
 		task.StorageCells = nil
@@ -151,57 +155,79 @@ func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, reason
 	return task
 }
 
-// reserveSaveTimes adds to fixed the memory of each running candidate for as long as it needs to
-// save its work before an eviction. It adds none if demand would then not fit.
-func (c *cellPlan) reserveSaveTimes(fixed *timeline.Timeline, demand *timeline.Demand) {
-	if demand.Footprint.Memory == 0 {
-		return
-	}
-	var grants []timeline.Grant
-	for index := range c.candidates {
-		candidate := &c.candidates[index]
-		if task := candidate.task; candidate.isRunning && candidate.canEvict && task.Spec.MemoryBytes > 0 && canSaveOnRequest(c.now, task) {
-			grants = append(grants, timeline.Grant{Start: c.now, End: c.now + c.planner.estimateSaveTime(task), Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
-		}
-	}
-	if len(grants) == 0 {
-		return
-	}
-	fixed.AddProfile(grants)
-	if _, found := fixed.Fit(demand, nil); !found {
-		fixed.RemoveProfile(grants)
+// hasScheduledEviction reports whether the task's decision says that its instance has yielded its footprint to a window.
+func hasScheduledEviction(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) && !task.HasJobEnded && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED &&
+		(task.Decision.Resource == umbrav1.Resource_RESOURCE_MEMORY || task.Decision.Resource == umbrav1.Resource_RESOURCE_JOB_SLOTS)
+}
+
+// addEvictor records in task, a new record, to which task it yields. Unlike the cause of its decision, that outlasts later decisions.
+func (p *Planner) addEvictor(task *ledgerpb.Task, evictorID uint64) {
+	if p.committer.HasVersion3() {
+		isObsolete := func(id uint64) bool { return id == evictorID || p.findWindowStart(id, task.Cell) == 0 }
+		task.EvictorIds = append(slices.DeleteFunc(slices.Clone(task.EvictorIds), isObsolete), evictorID)
 	}
 }
 
-// hasScheduledEviction reports whether the task's instance has yielded its memory to a window that has not begun.
-func hasScheduledEviction(task *ledgerpb.Task) bool {
-	return ledger.IsStarted(task) && !task.HasJobEnded &&
-		task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Resource == umbrav1.Resource_RESOURCE_MEMORY
+// findWindowStart returns the start of the advance reservation of task id on the named cell, or 0.
+func (p *Planner) findWindowStart(id uint64, cellName string) int64 {
+	if task := p.state.Task(id); ledger.HasAdvanceReservation(task) && task.Cell == cellName {
+		return task.Reservation[0].Start
+	}
+	return 0
 }
 
 // findEvictionTime returns when a scheduled eviction ends the task's instance. It returns Never if there is none, or no window needs it any more.
 func (p *Planner) findEvictionTime(now int64, task *ledgerpb.Task) int64 {
-	if !hasScheduledEviction(task) {
+	if !hasScheduledEviction(task) && (len(task.EvictorIds) == 0 || !ledger.IsStarted(task) || task.HasJobEnded) {
 		return Never
 	}
-	memory := timeline.Grant{Start: now, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}}
-	_, time := p.state.Cell(task.Cell).Timeline.FindConflict(memory)
-	return time
+	budget, occupation := &p.state.Cell(task.Cell).Timeline, ledger.GetOccupation(p.state.Task(task.Id), task.Cell)
+	_, time := budget.FindConflict(timeline.Grant{Start: now, End: occupation.End, Load: occupation.Load})
+	if time == Never {
+		_, time = budget.FindShortfall(timeline.Grant{Start: max(now, occupation.End), End: Never, Load: occupation.Load})
+	}
+	mayEvict := func(id uint64) bool {
+		start := p.findWindowStart(id, task.Cell)
+		return start != 0 && time <= max(now, start)
+	}
+	if hasScheduledEviction(task) || slices.ContainsFunc(task.EvictorIds, mayEvict) {
+		return time
+	}
+	return Never
 }
 
 // continueUntilEviction gives task, a new record of a started task that cannot finish before its scheduled eviction,
 // one uninterrupted run that ends by that eviction. It does so, and returns true, only if that extends the reservation.
 func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	evictionTime, reservationEnd := p.findEvictionTime(now, task), max(now, lifecycle.GetReservationEnd(task))
-	if evictionTime >= task.Spec.Deadline || lifecycle.IsImmediate(reservationEnd, evictionTime) || task.Move != nil || ledger.IsOverrunning(task) {
+	if evictionTime >= task.Spec.Deadline || lifecycle.IsImmediate(reservationEnd, evictionTime) || task.Move != nil {
 		return false
 	}
 	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
 		return false
 	}
 	cell := p.fleet.cells.Get(task.Cell)
+	if !ledger.IsOverrunning(task) {
+		return p.reserveRunUntil(now, task, cell, evictionTime)
+	}
+	// The extension outlasts the eviction, so the job remains a waiter and gets its save time.
+	extraWork, runTime := task.ExtraWork, computeRunTime(now, task)
+	task.ExtraWork = task.Spec.Power * (runTime + evictionTime - now + lifecycle.MinOverrunStep - task.Spec.Duration)
+	if !p.mustOfferQuota(task) && p.limitExtension(task, runTime) && p.reserveRunUntil(now, task, cell, evictionTime) {
+		return true
+	}
+	task.ExtraWork = extraWork
+	return false
+}
+
+// reserveRunUntil is continueUntilEviction for a task that may continue.
+func (p *Planner) reserveRunUntil(now int64, task *ledgerpb.Task, cell *cellEntry, evictionTime int64) bool {
 	demand := p.newCellDemand(now, task, cell)
 	demand.End = task.Spec.Deadline
+	if ledger.IsOverrunning(task) {
+		demand.LatestStart = demand.Start
+	}
 	if runTime := evictionTime - now; runTime < demand.Work/task.Spec.Power {
 		demand.Work = task.Spec.Power * runTime
 	}
@@ -216,7 +242,7 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 			runEnd = grant.End
 		}
 	}
-	if runEnd <= reservationEnd {
+	if runEnd <= lifecycle.GetReservationEnd(task) {
 		return false
 	}
 	lifecycle.ReplaceProfile(now, task, truncateProfile(profile, min(runEnd, evictionTime)))
@@ -228,7 +254,8 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
 	cell := p.state.Cell(task.Cell)
 	missingBytes := task.Spec.MemoryBytes - cell.GetVacancy().Memory
-	if missingBytes <= 0 {
+	lacksSlot := isAwaitingSlot(cell)
+	if missingBytes <= 0 && !lacksSlot {
 		return nil
 	}
 	if _, isBlocked := p.checkStart(task); isBlocked {
@@ -236,7 +263,9 @@ func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*l
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
 	for old := range cell.StartedTasks {
-		if missingBytes > 0 && old.Cell == cell.Name && hasScheduledEviction(old) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
+		isNeeded := missingBytes > 0 && old.Spec.MemoryBytes > 0 || lacksSlot && len(victims) == 0
+		hasYielded := hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
+		if isNeeded && hasYielded && old.Cell == cell.Name && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
 			victim := lifecycle.CopyTask(old)
 			lifecycle.ReleaseCell(now, victim)
 			lifecycle.DeferOrReject(now, victim, lifecycle.GetCause(old))

@@ -21,10 +21,10 @@ func (p *Planner) estimateSaveTime(task *ledgerpb.Task) int64 {
 
 // findSaveTime returns when a started task that has yielded the end of its reservation must begin to save its state, or Never.
 func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
-	if !lifecycle.HasLostReservation(task) {
+	saveTime, reservationEnd, fenceTime := int64(Never), lifecycle.GetReservationEnd(task), p.findEvictionTime(now, task)
+	if !lifecycle.HasLostReservation(task) && fenceTime == Never {
 		return Never
 	}
-	saveTime, reservationEnd, fenceTime := int64(Never), lifecycle.GetReservationEnd(task), p.findEvictionTime(now, task)
 	if task.Spec.StopGracePeriod > 0 && reservationEnd > now {
 		// A suspended job cannot handle its signal.
 		saveTime = reservationEnd - task.Spec.StopGracePeriod

@@ -70,6 +70,9 @@ func (p *Planner) relocateStorageReservations(now int64, cell *cellEntry) {
 		return
 	}
 	for _, old := range slices.Collect(cell.StorageReservations()) {
+		if lifecycle.KeepsWindow(cell.Record, old) {
+			continue
+		}
 		task := lifecycle.CopyTask(old)
 		task.StorageCells = nil
 		keptCells := slices.DeleteFunc(slices.Clone(old.StorageCells), func(name string) bool {
@@ -83,9 +86,15 @@ func (p *Planner) relocateStorageReservations(now int64, cell *cellEntry) {
 // checkVacancy returns what is still occupied of the footprint of a task whose advance reservation is due.
 func (p *Planner) checkVacancy(now int64, task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	cell := p.fleet.cells.Get(task.Cell)
+	if isAwaitingSlot(cell.Cell) {
+		return lifecycle.ToCause(timeline.Shortfall{Resource: timeline.Slots, Requested: 1})
+	}
 	// The interval is empty, because the timelines contain the task's own reservation.
 	return p.checkOccupancy(now, task, cell, timeline.Grant{Start: now, Load: p.computeFootprint(task, cell)})
 }
+
+// isAwaitingSlot reports whether no advance reservation can start on the cell before an instance has left it.
+func isAwaitingSlot(cell *ledger.Cell) bool { return cell.HasMoreInstances(ledger.MaxTasksPerCell - 1) }
 
 // shouldAwaitVacancy reports whether the start of an advance reservation waits for the exit of its predecessor.
 func (p *Planner) shouldAwaitVacancy(now int64, task *ledgerpb.Task) bool {

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -15,6 +16,8 @@ const (
 	// minExtension is the least run time that a job asks for when it has done its
 	// work without exiting. A job that has run longer asks for half of its run time.
 	minExtension = 5_000
+	// minQuotaExtension is the least run time to which an energy quota shortens an extension.
+	minQuotaExtension = 100
 	// overrunMoveDelay is how long an overrunning job waits on its cell before it looks for another.
 	overrunMoveDelay = 5_000
 )
@@ -41,19 +44,39 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
-// limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota, or to MinOverrunStep if that is more.
-func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) {
+// limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota.
+// If that is less than minQuotaExtension, it returns false and leaves an extension for which the task must wait.
+func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) bool {
 	owner, spec := p.getTenant(task.Tenant), task.Spec
 	if owner.limits.reservedWork == 0 {
-		return
+		return true
 	}
 	freeWork := owner.limits.reservedWork/1000 - owner.reservedWork
 	if old := p.state.Task(task.Id); holdsReservation(old) {
 		freeWork += computeQuotaWork(old)
 	}
-	if maxTime := max(lifecycle.MinOverrunStep, 1000*max(0, freeWork)/spec.Power); maxTime < ledger.ComputeTotalWork(task)/spec.Power-runTime {
-		task.ExtraWork = spec.Power * (runTime + maxTime - spec.Duration)
+	extension, maxTime := ledger.ComputeTotalWork(task)/spec.Power-runTime, 1000*max(0, freeWork)/spec.Power
+	minTime := min(extension, minQuotaExtension, max(1, owner.limits.reservedWork/spec.Power))
+	if maxTime < extension {
+		task.ExtraWork = spec.Power * (runTime + max(minTime, maxTime) - spec.Duration)
 	}
+	return maxTime >= minTime
+}
+
+// suspendForQuota commits task, a new record whose extension exceeds the free energy quota, without its reservation.
+// It changes nothing while the job moves, or may still exit in the padding of its profile.
+func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Result {
+	if task.Move != nil || task.WorkTime < lifecycle.GetReservationEnd(task) {
+		return commit.EmptyResult
+	}
+	lifecycle.ReplaceProfile(now, task, nil)
+	lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED})
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// computeRunTime returns the milliseconds at full power that a started task has used of its work by now.
+func computeRunTime(now int64, task *ledgerpb.Task) int64 {
+	return (ledger.ComputeTotalWork(task) - lifecycle.ComputeRemainingWork(now, task)) / task.Spec.Power
 }
 
 // extendOverrun gives task, a new record of an overrunning job, the longest of several
@@ -63,10 +86,12 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	spec, cell, extraWork := task.Spec, p.fleet.cells.Get(task.Cell), task.ExtraWork
-	runTime := (ledger.ComputeTotalWork(task) - lifecycle.ComputeRemainingWork(now, task)) / spec.Power
+	runTime := computeRunTime(now, task)
 	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
 		task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
-		p.limitExtension(task, runTime)
+		if !p.limitExtension(task, runTime) {
+			break
+		}
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
 		p.trimPadding(now, task, &demand)
@@ -116,7 +141,7 @@ func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 			continue
 		}
 		task := lifecycle.CopyTask(old)
-		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); !isBlocked && p.extendOverrun(now, task) {
+		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); !isBlocked && (p.extendOverrun(now, task) || p.continueUntilEviction(now, task)) {
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}
@@ -158,7 +183,7 @@ func (p *Planner) reclaimOverruns(now int64, task *ledgerpb.Task, latestStart in
 	return nil
 }
 
-// FindOverrunPlacement returns a placement in the load of overrunning jobs, and their next revisions.
+// FindOverrunPlacement returns a placement in the load of overrunning jobs, and their next revisions. See nominateMove.
 func (p *Planner) FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool) {
 	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
 		return lifecycle.Placement{}, nil, false
@@ -167,5 +192,6 @@ func (p *Planner) FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycl
 	if plan == nil {
 		return lifecycle.Placement{}, nil, false
 	}
-	return lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED), true
+	target, displaced := plan.nominateMove(task)
+	return target, displaced, true
 }

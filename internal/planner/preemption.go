@@ -106,7 +106,7 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		}
 		return candidate.task.Id == task.Id
 	})
-	c.rank = rank
+	c.rank, c.incomingID = rank, task.Id
 	c.classifyCandidates(task, demand.Start, level)
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.candidates {
@@ -119,16 +119,8 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		}
 	}
 	c.reserveGracePeriods(fixed, &demand)
-	c.reserveSaveTimes(fixed, &demand)
 	for range maxPreemptionRounds {
-		var found bool
-		c.incoming, found = c.planner.fitAroundDrains(c.cell, fixed, &demand, c.incoming)
-		if !found {
-			return false
-		}
-		c.incomingOccupation = demand.GetOccupation(c.incoming)
-		_, lacksCopies := c.planner.replicas.CheckCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
-		if lacksCopies || !c.evictCandidates(task, c.incomingOccupation) {
+		if !c.fitAfterSaves(task, fixed, demand) {
 			return false
 		}
 		c.budget.AddGrant(c.incomingOccupation)
@@ -145,12 +137,28 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 				fixed.AddProfile(candidate.original)
 			}
 		}
-		for index := range c.candidates {
-			c.resetCandidate(&c.candidates[index])
-		}
+		c.resetCandidates()
 		c.removeIncoming()
 	}
 	return false
+}
+
+// fitIncoming sets the incoming profile to a fit of demand in fixed, and evicts the candidates whose footprint it needs.
+func (c *cellPlan) fitIncoming(task *ledgerpb.Task, fixed *timeline.Timeline, demand *timeline.Demand) bool {
+	var found bool
+	c.incoming, found = c.planner.fitAroundDrains(c.cell, fixed, demand, c.incoming)
+	if !found {
+		return false
+	}
+	c.incomingOccupation = demand.GetOccupation(c.incoming)
+	_, lacksCopies := c.planner.replicas.CheckCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
+	return !lacksCopies && c.evictCandidates(task, c.incomingOccupation)
+}
+
+func (c *cellPlan) resetCandidates() {
+	for index := range c.candidates {
+		c.resetCandidate(&c.candidates[index])
+	}
 }
 
 // resetCandidate undoes the plan's changes to the candidate.

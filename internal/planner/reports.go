@@ -42,8 +42,8 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
-	if task.ExtraWork > old.ExtraWork {
-		p.limitExtension(task, task.WorkDone/task.Spec.Power)
+	if task.ExtraWork > old.ExtraWork && !p.limitExtension(task, task.WorkDone/task.Spec.Power) {
+		return p.suspendForQuota(now, task)
 	}
 	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
 		return commit.EmptyResult

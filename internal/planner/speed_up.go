@@ -112,7 +112,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		return false
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
-	if !found && (isCovered || !hasScheduledEviction(old)) {
+	if !found && (isCovered || p.findEvictionTime(now, old) == Never) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -118,6 +118,9 @@ func (m *Monitor) commitLiveness(now int64, cell *ledger.Cell, liveness ledgerpb
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if liveness == ledgerpb.Liveness_LIVENESS_LOST {
 		for task := range cell.Tasks() {
+			if lifecycle.KeepsWindow(record, task) {
+				continue
+			}
 			if task.Cell == record.Name {
 				transaction.Tasks = append(transaction.Tasks, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
 			} else {

@@ -28,6 +28,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	for _, task := range slices.Collect(cell.Tasks()) {
 		stateBytes += ledger.GetCheckpointBytes(task.Spec)
 		switch {
+		case lifecycle.KeepsWindow(cell.Record, task):
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case task.HasJobEnded, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):

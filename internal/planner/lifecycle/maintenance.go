@@ -1,0 +1,20 @@
+package lifecycle
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// KeepsWindow reports whether the task has an advance reservation on cell that stands during the cell's maintenance drain.
+// The cell may be switched off for the maintenance, so a window after that needs neither heartbeats nor a sensor yet.
+func KeepsWindow(cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
+	if !cell.DrainsForMaintenance || len(cell.MaintenanceWindows) == 0 || task.Cell != cell.Name || !ledger.HasAdvanceReservation(task) {
+		return false
+	}
+	undrained := CopyCell(cell)
+	undrained.Draining = false
+	if task.Reservation[0].Start >= cell.MaintenanceWindows[0].End {
+		undrained.Liveness, undrained.Agent = ledgerpb.Liveness_LIVENESS_CONNECTED, nil
+	}
+	return !cell.Cordoned && ledger.IsSchedulable(undrained)
+}
