@@ -213,6 +213,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The loss of every copy failed a job that was still running | [bug-lost-copies-fail-running-job](bug-lost-copies-fail-running-job.md) |
 | A lowered retention left unreachable results on the cells | [bug-lower-retention-frees-nothing](bug-lower-retention-frees-nothing.md) |
 | A maintenance drain began too late for a save, and revoked accepted windows | [bug-maintenance-drain-lead](bug-maintenance-drain-lead.md) |
+| A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
+| Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
+| A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
+| A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |

@@ -6,6 +6,8 @@
 
 **Cause:** A fill gave up after 8 misses, and a promotion after one. The end of a pause only started fills, which preempt nothing.
 
-**Fix:** A fill skips up to 256 waiters whose memory is not vacant. A promotion backfills tasks that end before the first waiter could have its quota; unconditional skipping would starve that one. The end of a pause retries the urgent waiters. Both scans are bounded, so tasks behind more than 256 blocked ones still start only at their own retries.
+**Fix:** A fill skips up to 256 waiters whose memory is not vacant. A promotion backfills tasks that end before the first waiter could have its quota; unconditional skipping would starve that one. The end of a pause retries the urgent waiters.
 
-**Test:** `internal/planner/precedence_test.go`.
+That left tasks behind more than 256 blocked ones idle. After that many, a scan now continues in a second order: by memory, or by power and then by work. A list builds such a tree when a scan first needs it, and keeps it until it is empty, so other backlogs pay nothing. An unbounded scan would have read the whole backlog for each freed cell.
+
+**Test:** `internal/planner/precedence_test.go` and `size_index_test.go`.

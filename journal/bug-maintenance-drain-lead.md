@@ -6,6 +6,6 @@
 
 **Cause:** The drain's lead ignored grace periods, and placement ignored the lead.
 
-**Fix:** The lead includes the longest grace period of the jobs that must move. `fitAroundDrains` starts no instance during it. Cost: a cell starts nothing for up to ten minutes more. A window is still revoked if the lead grows after it was reserved, or if it lies after the maintenance; its task is then planned again.
+**Fix:** The lead includes the longest grace period of the jobs that must move. `fitAroundDrains` starts no instance during it. Cost: a cell starts nothing for up to ten minutes more. Other windows needed [a second fix](bug-maintenance-revokes-windows.md).
 
 **Test:** `TestMaintenanceDrainLeavesTheGracePeriod`, `TestNoWindowStartsDuringAMaintenanceDrain`.

@@ -4,6 +4,6 @@
 
 **Cause.** `RetireCell` wrote its marker only while the cell's telemetry was valid.
 
-**Fix.** It always writes the marker, which costs one setting for each retired cell. A cell whose agent returns has no limits until its next publication, like a new one.
+**Fix.** It always writes the marker, which costs one setting for each retired cell. A cell whose agent returned then had 0 W until its next publication, because the earlier ones were acknowledged and dropped. The marker now holds the last publication, and the registration adopts it while it is valid.
 
-**Test.** `TestCellThatWasRetiredWithExpiredTelemetryStaysRetired` in `planner`.
+**Test.** `TestCellThatWasRetiredWithExpiredTelemetryStaysRetired` and `TestRetiredCellReturnsWithItsLastPublication` in `planner`.
