@@ -178,6 +178,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
+| A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
+| Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
+| A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |

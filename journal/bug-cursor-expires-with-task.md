@@ -6,8 +6,8 @@
 
 **Cause.** The scan read the spec of every task before it applied the filter. A watch of one task looked up its shard again, although the cursor names it.
 
-**Fix.** The conditions on the record come first, and the watch of an unknown task takes its shard from the cursor. A watch that needs the expired spec still fails (known issue `watch-of-expired-large-spec`); the spec's row would have to last as long as the feed.
+**Fix.** The conditions on the record come first, and the watch of an unknown task takes its shard from the cursor. That left the watches that select the expired task. Expiry now moves a spec's key to a table that is ordered by the sequence of the task's last record, and deletes the spec when the feed discards that sequence.
 
-**Cost.** None.
+**Cost.** A large spec stays on disk for as long as a small one does in the feed. Those specs are bounded by the feed and by the tasks that were live at its start.
 
-**Test.** `shard.TestExpiredSpecEndsNoWatchOfOtherTasks`, `server.TestCursorOfOneTaskOutlivesThatTask`.
+**Test.** `shard.TestExpiryOfALargeSpecEndsNoWatch`, `store.TestFeedHasTheLargeSpecOfEachRevisionAsItWasAmended`, `server.TestCursorOfOneTaskOutlivesThatTask`.

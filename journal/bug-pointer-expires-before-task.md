@@ -9,6 +9,6 @@
 **Fix.** A transaction that finishes a task over five days late sets `late-tasks`. The shard's leader then pages through its tasks, and extends or recreates their pointers.
 The pause of expiry after an outage gives it the time. Asking the owner before each deletion of a pointer would have cost a read for every forwarded task.
 
-**Cost.** One read of a setting for each shard and refresh of the directory. If the owner alone is down for longer than the pointer's whole retention, a submission can precede the repair.
+**Cost.** One read of a setting for each shard and refresh of the directory. [A later fix](bug-pointer-expires-during-outage.md) covers an outage of the owner alone.
 
 **Tests.** `server.TestPointerOutlivesATaskThatEndsAfterALongOutage`.

@@ -8,7 +8,6 @@
 
 **Fix.** For a group without a pointer, the server checks the dependencies first, and only valid members choose the shard. That costs one query when a
 server does not have the group in its cache and a dependency is outside the batch. A refusal in an existing group, or an interrupted submission, still
-leaves the request ID's own pointer. Moving that pointer needs a fence at the old owner, where a delayed submission would otherwise create a second
-task, and was not attempted.
+leaves the request ID's own pointer. [A later fix](bug-request-id-tied-to-shard.md) transfers it.
 
-**Test.** `TestRefusedSubmissionChoosesNoShardForItsGroup`. `TestRequestIDWithoutATaskIsUsableOnAnotherShard` shows what remains.
+**Test.** `TestRefusedSubmissionChoosesNoShardForItsGroup`.

@@ -13,6 +13,9 @@ import (
 // the store and a schedule hold a larger one once. The value is part of their formats; see journal/large-specs.md.
 const MaxInlineSpecBytes = 1 << 10
 
+// DefaultLiveTasks bounds the unfinished tasks of a tenant.
+const DefaultLiveTasks = 1_000_000
+
 // IsLargeSpec reports whether spec exceeds MaxInlineSpecBytes.
 func IsLargeSpec(spec *ledgerpb.Spec) bool { return spec.SizeVT() > MaxInlineSpecBytes }
 

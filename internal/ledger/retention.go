@@ -30,6 +30,8 @@ const (
 	maxExpiryPause = day
 	// PointerMargin is how long after its creation and its deadline the retention of a pointer begins.
 	PointerMargin = 7 * day
+	// MaxLateness is how long after its submission and its deadline a task may finish without needing a later pointer.
+	MaxLateness = PointerMargin - maxDeadlineExtension - maxExpiryPause
 )
 
 // Retention decides what has expired. It consists of replicated records only, so every replica
@@ -110,7 +112,7 @@ func (s *State) ComputeRetention(now int64) Retention {
 
 // HasFinishedLate reports whether task may be retained for longer than its pointer, as it may after a long outage.
 func HasFinishedLate(task *ledgerpb.Task) bool {
-	return task.FinishedAt+task.FinishDelay-max(task.SubmittedAt, task.Spec.GetDeadline()) > PointerMargin-maxDeadlineExtension-maxExpiryPause
+	return task.FinishedAt+task.FinishDelay-max(task.SubmittedAt, task.Spec.GetDeadline()) > MaxLateness
 }
 
 // recordFinishTimes sets the finish_delay of the transaction's finished tasks, and LateTasksKey if necessary.

@@ -28,6 +28,9 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 	task.Revision = 1
 	task.Status = ledgerpb.Status_STATUS_PENDING
 	task.SubmittedAt = now
+	if command.ForwardTo != nil || command.Ownership.GetTransferCount() > 0 {
+		task.Ownership = command.Ownership
+	}
 	block.result.Task = task
 	return task, &block.result
 }
@@ -47,7 +50,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
 	}
 	// The import of an existing request ID is never refused.
-	if p.fullTenants[command.Tenant] && (!command.HasOwner || command.ForwardTo == nil) {
+	if p.fullTenants[command.Tenant] && (!command.HasOwner || command.ForwardTo == nil || command.IsTransfer) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_HISTORY_LIMIT,
 			"the finished tasks of tenant %q have reached the policy's history limit; wait until some expire, or ask an operator to raise it", command.Tenant)
 	}

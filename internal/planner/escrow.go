@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
@@ -47,7 +48,7 @@ func AddQuotaDefaults(own *ledgerpb.Quota, policy *ledgerpb.Policy) *ledgerpb.Qu
 		ReservedWork:  cmp.Or(own.GetReservedWork(), shared.GetReservedWork()),
 		CriticalPower: cmp.Or(own.GetCriticalPower(), shared.GetCriticalPower()),
 		Weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
-		LiveTasks:     cmp.Or(own.GetLiveTasks(), shared.GetLiveTasks(), DefaultLiveTasks),
+		LiveTasks:     cmp.Or(own.GetLiveTasks(), shared.GetLiveTasks(), ledger.DefaultLiveTasks),
 		StorageBytes:  cmp.Or(own.GetStorageBytes(), shared.GetStorageBytes(), DefaultStorageQuota),
 	}
 }
@@ -62,7 +63,7 @@ func ComputeEvenShare(limit int64, policy *ledgerpb.Policy) int64 {
 
 // computeEvenTaskShare returns one shard's part of the default limit on live tasks.
 func computeEvenTaskShare(policy *ledgerpb.Policy) int64 {
-	return cmp.Or(cmp.Or(policy.DefaultQuota.GetLiveTasks(), DefaultLiveTasks)/int64(max(1, policy.ShardCount)), NoTasks)
+	return cmp.Or(cmp.Or(policy.DefaultQuota.GetLiveTasks(), ledger.DefaultLiveTasks)/int64(max(1, policy.ShardCount)), NoTasks)
 }
 
 // getTotalQuota returns the limits up to which the tenant's share can grow.

@@ -15,9 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// DefaultLiveTasks bounds the unfinished tasks of a tenant.
-const DefaultLiveTasks = 1_000_000
-
 // A task counts against the limit on live tasks once more for each specBytesPerTask of its spec, which bounds a tenant's memory.
 const specBytesPerTask = 1024
 

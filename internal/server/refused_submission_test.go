@@ -61,5 +61,5 @@ func TestRequestIDWithoutATaskIsUsableOnAnotherShard(t *testing.T) {
 
 	_, err := c.tenant.Submit(ctx, "second", newTestSpec(10, "p1"))
 
-	require.ExpectedFailure(t, "request-id-tied-to-shard", err)
+	require.NoError(t, err)
 }

@@ -159,7 +159,6 @@ func TestInterruptedForwardLeavesTheRequestIDUsable(t *testing.T) {
 	c.startServer("s1")
 
 	requireCode(t, codes.NotFound, getError(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})))
-	requireCode(t, codes.FailedPrecondition, getError(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0"))))
 	for range 2 {
 		if task := require.Value(c.tenant.Submit(ctx, requestID, second)); task.Spec.PowerWatts != 20 || task.Decision.Version != 1 {
 			t.Errorf("task = %v, expected the first decision on the second spec", task)

@@ -194,7 +194,7 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 		}
 		task = lookup.Tasks[0]
 	}
-	if isPointerSuperseded(task, queued.command.GetSubmit()) {
+	if ledger.IsPointerSuperseded(task, queued.command.GetSubmit()) {
 		return nil, nil
 	}
 	// The store may lag behind the ledger.
@@ -211,12 +211,4 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 // hasExpired reports whether a replica may delete task once it has a transaction with the time now.
 func (c *Core) hasExpired(task *ledgerpb.Task, now int64) bool {
 	return c.state.ComputeRetention(now).ComputeCutoffs().HasExpired(task)
-}
-
-// isPointerSuperseded reports whether task, which may be nil, is a pointer that
-// must not answer submit: this shard is the owner, or a slot brings another owner with it,
-// or the pointer must last for a later deadline.
-func isPointerSuperseded(task *ledgerpb.Task, submit *ledgerpb.SubmitCommand) bool {
-	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED && submit.GetHasOwner() &&
-		(submit.ForwardTo == nil || *submit.ForwardTo != task.OwnerShard || !ledger.CoversDeadline(task, submit.Spec.GetDeadline()))
 }

@@ -64,7 +64,7 @@ func TestQueryOfACellOmitsSpecs(t *testing.T) {
 	}
 }
 
-func TestExpiredSpecEndsNoWatchOfOtherTasks(t *testing.T) {
+func TestExpiryOfALargeSpecEndsNoWatch(t *testing.T) {
 	f, _ := newLeader(t, 1)
 	f.submit(makePaddedSubmit("expired", 2000), makeCancel("a", "expired"), makeSubmit("a", "watched"))
 	f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{TaskRetention: 1}}})
@@ -81,5 +81,5 @@ func TestExpiredSpecEndsNoWatchOfOtherTasks(t *testing.T) {
 		t.Errorf("the watch got %d transactions and the error %v, expected those of its task", len(result.Transactions), err)
 	}
 	unfiltered := &shardpb.WatchRequest{Tasks: &storepb.TaskFilter{}}
-	require.ExpectedFailure(t, "watch-of-expired-large-spec", (&Replica{store: f.records}).scanFeed(t.Context(), unfiltered, &shardpb.WatchResult{}))
+	require.NoError(t, (&Replica{store: f.records}).scanFeed(t.Context(), unfiltered, &shardpb.WatchResult{}))
 }

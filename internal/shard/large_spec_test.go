@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 
@@ -108,7 +107,7 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 		}
 	}
 
-	// A spec expires with its task.
+	// The spec of an expired task stays for the feed.
 	execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{TaskRetention: 1}}})
 	for sequence := range uint64(3) {
 		leader.log.now += 2_000
@@ -119,7 +118,7 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 	}
 	follower.requireLargeTasks("live")
 	expired := &ledgerpb.Task{Id: repeated.results[0].Task.Id}
-	if _, err := follower.records.RestoreSpec(expired); !errors.Is(err, store.ErrCursorExpired) {
-		t.Errorf("error = %v for the spec of an expired task, expected ErrCursorExpired", err)
+	if _, err := follower.records.RestoreSpec(expired); err != nil || len(expired.Spec.Labels) == 0 {
+		t.Errorf("error = %v for the spec of an expired task, expected that spec", err)
 	}
 }

@@ -52,6 +52,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		pressure := c.planner.MeasurePressure(result.Time)
 		result.PressurePermille, result.MaxCellPower = pressure.Permille, pressure.MaxCellPower
 		result.HasSchedulableCell = pressure.MaxCellPower > 0
+		result.ExpiryCutoff = state.ComputeRetention(result.Time).ComputeCutoffs().Output
 	case *shardpb.Query_Task:
 		task := state.FindTask(kind.Task.GetTenant(), kind.Task.GetRequestId())
 		if task == nil {

@@ -40,6 +40,8 @@ type expiryTable struct {
 	cursors map[byte][]byte
 	// postponedUntil holds tableRequeues.
 	postponedUntil map[uint64]int64
+	// feedFloor is the last sequence that the change feed has discarded.
+	feedFloor uint64
 }
 
 type expiryListKey struct {
@@ -110,14 +112,19 @@ func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, table byte, 
 		key := bytes.Clone(lists.Key())
 		e.cursors[table] = key
 		rows.delete(key)
-		if err := e.deleteListedKeys(db, rows, lists.Value(), expiryListKey{table, int64(binary.BigEndian.Uint64(key[1:]))}); err != nil {
+		time, sequence := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[1+numberBytes:])
+		if table == tableSpecExpiry {
+			sequence = time
+		}
+		if err := e.deleteListedKeys(db, rows, lists.Value(), expiryListKey{table, int64(time)}, sequence); err != nil {
 			return fmt.Errorf("expiry row %x: %w", key, err)
 		}
 	}
 	return nil
 }
 
-func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listKey expiryListKey) (err error) {
+// deleteListedKeys deletes the keys of tasks that finished by sequence. A spec stays while the change feed has records that omit it.
+func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listKey expiryListKey, sequence uint64) (err error) {
 	prefixed, err := db.NewIter(nil)
 	if err != nil {
 		return err
@@ -140,6 +147,10 @@ func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []by
 			continue
 		}
 		prefixed.SetBounds(key, makeUpperBound(key))
+		if key[0] == tableSpecs && sequence > e.feedFloor && prefixed.First() {
+			rows.put(makeNumberKey(tableSpecExpiry, sequence, parseLastNumber(key)), protowire.AppendBytes(nil, key))
+			continue
+		}
 		for prefixed.First(); prefixed.Valid(); prefixed.Next() {
 			rows.delete(prefixed.Key())
 		}

@@ -32,15 +32,14 @@ func TestTenantIsFullUntilItsHistoryExpires(t *testing.T) {
 	f.expectFullTenants("at a low rate")
 	for index := range 100 {
 		f.putTask("flooding", fmt.Sprint(index), succeeded)
-		f.putTask("forwarded", fmt.Sprint(index), ledgerpb.Status_STATUS_FORWARDED)
 	}
-	f.expectFullTenants("after the flood", "flooding", "forwarded")
+	f.expectFullTenants("after the flood", "flooding")
 	if err := f.Flush(); err != nil {
 		t.Fatal(err)
 	}
 
 	restarted := openFixture(t, Config{FS: fs.CrashClone(vfs.CrashCloneCfg{})})
-	restarted.expectFullTenants("after a restart", "flooding", "forwarded")
+	restarted.expectFullTenants("after a restart", "flooding")
 	restarted.now = f.now + retention + 1
 	restarted.commit(&ledgerpb.Transaction{})
 	restarted.expectFullTenants("after the retention")

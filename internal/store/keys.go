@@ -33,6 +33,7 @@ const (
 	tableUsage         = 'u' // tenant -> Usage
 	tableExpiry        = 'x' // time, sequence, part -> the keys to delete once ledger.Cutoffs.Output has passed time
 	tableTaskExpiry    = 'y' // the same, for ledger.Cutoffs.Task
+	tableSpecExpiry    = 'z' // sequence, task id -> the keys of tableSpecs to delete once the feed has lost sequence
 )
 
 // The tables of tasks, in the order in which a task moves.

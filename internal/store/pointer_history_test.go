@@ -1,13 +1,12 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -17,11 +16,27 @@ func TestPointersToUnfinishedTasksAreNoHistory(t *testing.T) {
 	for index := range 20 {
 		f.putTask("tenant", fmt.Sprint(index), ledgerpb.Status_STATUS_FORWARDED)
 	}
-	f.waitUntilWritten()
+	f.expectFullTenants("without a finished task")
+}
 
-	var violation error
-	if f.ListFullTenants()["tenant"] {
-		violation = errors.New("a tenant without a finished task has reached the history limit")
+func TestPointersAreBoundedUntilARetentionAfterTheirDeadlines(t *testing.T) {
+	const retention, deadline, limit = 80_000, 100_000_000, 10_000
+	policy := &ledgerpb.Policy{TaskRetention: retention, HistoryLimit: limit}
+	usages, limiter := &usageTable{totals: map[string]*usageTotal{}}, historyLimiter{liveTaskLimits: map[string]int64{}}
+	limiter.recordQuota(&ledgerpb.Quota{Tenant: "large", LiveTasks: 1, Total: &ledgerpb.Quota{LiveTasks: 2 * ledger.DefaultLiveTasks}})
+	for _, tenant := range []string{"default", "large"} {
+		usage := usages.updateTotal(tenant)
+		for index := range int64(1000) {
+			pointer := &ledgerpb.Task{Status: ledgerpb.Status_STATUS_FORWARDED, Spec: &ledgerpb.Spec{Deadline: deadline - index*retention}}
+			addHistory(usage, pointer, ledger.DefaultLiveTasks/1000*pointerBytesPerLiveTask, 0, retention)
+		}
+		if len(usage.Pointers) > 50 {
+			t.Errorf("the pointers have %d periods, expected at most 50", len(usage.Pointers))
+		}
 	}
-	require.ExpectedFailure(t, "pointers-count-as-history", violation)
+	for _, now := range []int64{0, 100 * retention, 2 * deadline} {
+		if limiter.updateFullTenants(usages, policy, now); limiter.fullTenants["default"] != (now < deadline) || limiter.fullTenants["large"] {
+			t.Errorf("full tenants at time=%d are %v", now, limiter.fullTenants)
+		}
+	}
 }

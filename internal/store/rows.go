@@ -105,11 +105,15 @@ func (w *writer) addOtherRecords(change *ledger.Change) {
 	}
 	for _, quota := range transaction.Quotas {
 		w.rows.putRecord(makeNameKey(tableQuotas, quota.Tenant), quota)
+		w.history.recordQuota(quota)
 	}
 	for index, setting := range transaction.Settings {
 		w.rows.replaceRecord(makeNameKey(tableSettings, setting.Key), change.Settings[index].New)
-		if setting.Key == ledger.ExpiryKey {
+		switch setting.Key {
+		case ledger.ExpiryKey:
 			w.expirySetting = setting
+		case ledger.PointerCutoffKey:
+			w.pointerCutoff = ledger.DecodePointerCutoff(setting.Value)
 		}
 	}
 	if transaction.Policy != nil {

@@ -60,8 +60,17 @@ func TestFeedHasTheLargeSpecOfEachRevisionAsItWasAmended(t *testing.T) {
 		f.waitUntilWritten()
 		f.now += 2 * retention
 	}
-	if count := f.countRows(tableSpecs); count != 0 {
-		t.Errorf("tableSpecs has %d rows after the retention", count)
+	require.NoError(t, f.Flush())
+	f.close()
+	config.FeedBytes = feedSegments
+	f = openFixture(t, config)
+	expectFeedDeadlines(f, expectedDeadlines)
+	for range feedSegments + 1 {
+		f.commit(&ledgerpb.Transaction{})
+		f.waitUntilWritten()
+	}
+	if count := f.countRows(tableSpecs) + f.countRows(tableSpecExpiry); count != 0 {
+		t.Errorf("the specs have %d rows after the retention of the task and of the feed", count)
 	}
 }
 
@@ -69,6 +78,9 @@ func expectFeedDeadlines(f *fixture, expected []int64) {
 	f.t.Helper()
 	for sequence := uint64(0); sequence < uint64(len(expected)); {
 		for _, transaction := range require.Value(f.ReadFeed(f.t.Context(), sequence)) {
+			if len(transaction.Tasks) == 0 {
+				continue
+			}
 			require.Value(f.RestoreSpec(transaction.Tasks[0]))
 			if task := transaction.Tasks[0]; task.Spec.Deadline != expected[sequence] {
 				f.t.Errorf("revision %d of %d has deadline=%d, expected %d", task.Revision, len(expected), task.Spec.Deadline, expected[sequence])

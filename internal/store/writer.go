@@ -40,6 +40,7 @@ type writer struct {
 	progress      *storepb.Progress
 	policy        *ledgerpb.Policy
 	expirySetting *ledgerpb.Setting
+	pointerCutoff ledger.PointerCutoff
 	usage         usageTable
 	expiry        expiryTable
 	history       historyLimiter
@@ -189,6 +190,7 @@ func (s *Store) resetWriter() error {
 		db: s.db, unflushed: &s.unflushed, outcomes: &s.outcomes, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
 		expirySetting: &ledgerpb.Setting{},
 		expiry:        expiryTable{cursors: map[byte][]byte{}},
+		history:       historyLimiter{liveTaskLimits: map[string]int64{}},
 		feed:          tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
 		liveTasks:     tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
 		shortTasks:    tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
@@ -204,6 +206,14 @@ func (s *Store) resetWriter() error {
 		return err
 	}
 	s.cutoffs.Store(new(w.computeCutoffs()))
+	cutoffSetting := &ledgerpb.Setting{}
+	if _, err := s.readRecord(makeNameKey(tableSettings, ledger.PointerCutoffKey), cutoffSetting); err != nil {
+		return err
+	}
+	w.pointerCutoff = ledger.DecodePointerCutoff(cutoffSetting.Value)
+	if err := scanRecords(s, tableQuotas, w.history.recordQuota); err != nil {
+		return err
+	}
 	if w.usage, err = s.loadUsage(); err != nil {
 		return err
 	}
@@ -270,9 +280,11 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 	w.trimFeed()
 	// A task that was created after flushedTime may have no row to delete yet.
 	cutoffs, flushedTime := w.computeCutoffs(), w.progress.Time-min(maxUnflushedTaskAge, oldRetention)
+	w.expiry.feedFloor = w.progress.FeedFloor
 	if err := errors.Join(
-		w.expiry.deleteExpired(w.db, &w.rows, tableExpiry, min(cutoffs.Output, flushedTime)),
+		w.expiry.deleteExpired(w.db, &w.rows, tableExpiry, min(cutoffs.Output, flushedTime, w.pointerCutoff.ComputeDeletionLimit(w.policy))),
 		w.expiry.deleteExpired(w.db, &w.rows, tableTaskExpiry, min(cutoffs.Task, flushedTime)),
+		w.expiry.deleteExpired(w.db, &w.rows, tableSpecExpiry, int64(w.progress.FeedFloor+1)),
 	); err != nil {
 		return err
 	}

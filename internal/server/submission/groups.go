@@ -236,7 +236,7 @@ func (r *Router) extendPointer(ctx context.Context, key *ledgerpb.TaskKey, deadl
 		case hasPointer(result) && ledger.CoversDeadline(result.Tasks[0], deadline):
 			return result.Tasks[0], nil
 		case hasPointer(result):
-			submit.HasOwner, submit.ForwardTo = true, &result.Tasks[0].OwnerShard
+			submit.HasOwner, submit.ForwardTo, submit.Ownership = true, &result.Tasks[0].OwnerShard, ledger.GetOwnership(result.Tasks[0])
 		}
 		committed, err := r.Shards.Execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: submit}})
 		if refusal := committed.GetRefusal(); refusal != ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS && refusal != ledgerpb.Refusal_REFUSAL_STALE_ROUTE {

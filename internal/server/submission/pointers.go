@@ -1,7 +1,6 @@
 package submission
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -24,13 +22,23 @@ func hasPointer(result *shardpb.QueryResult) bool {
 
 // QueryTask runs query on the shard that owns the task, and returns that shard. The result has the task.
 func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
-	result, shard, err := r.queryHome(ctx, key, query)
-	if result.GetReconciling() && len(result.Tasks) == 0 {
+	result, shard, isHomeReconciling, err := r.queryOwner(ctx, key, query)
+	if err == nil && isHomeReconciling && len(result.Tasks) == 0 {
 		err = r.searchShards(ctx, r.LoadView(), &shardpb.TaskKeys{Keys: []*ledgerpb.TaskKey{key}})
 		if err == nil {
-			result, shard, err = r.queryHome(ctx, key, query)
+			result, shard, _, err = r.queryOwner(ctx, key, query)
 		}
 	}
+	if err == nil && len(result.Tasks) == 0 {
+		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
+	}
+	return result, shard, err
+}
+
+// queryOwner runs query on the home shard of key, and then on the shard that its pointer names.
+func (r *Router) queryOwner(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (result *shardpb.QueryResult, shard uint32, isHomeReconciling bool, err error) {
+	result, shard, err = r.queryHome(ctx, key, query)
+	isHomeReconciling = result.GetReconciling()
 	if hasPointer(result) {
 		shard = result.Tasks[0].OwnerShard
 		result, err = r.Shards.Query(ctx, shard, query)
@@ -39,10 +47,7 @@ func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 			result.Tasks = nil
 		}
 	}
-	if err == nil && len(result.Tasks) == 0 {
-		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
-	}
-	return result, shard, err
+	return result, shard, isHomeReconciling, err
 }
 
 // queryHome runs query on the home shard of key, and returns that shard.
@@ -63,38 +68,6 @@ func (r *Router) queryHome(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 			return nil, 0, err
 		}
 	}
-}
-
-// resolveConflict returns the pointer to follow although shard refused submit
-// for its spec, or else an error. A failure may leave a pointer whose task was
-// never decided, and reads say that such a task does not exist. So only the
-// owner may say that the request ID is taken, and it accepts the first spec to
-// reach it. A read never completes the old submission: it cannot tell one that
-// was interrupted from one that finished and has expired.
-func (r *Router) resolveConflict(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
-	current := r.LoadView()
-	if current.ShardCount == 1 {
-		return nil, conflict
-	}
-	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}}
-	atHome, err := r.Shards.Query(ctx, shard, query)
-	if err != nil || !hasPointer(atHome) {
-		return nil, cmp.Or(err, conflict)
-	}
-	pointer := atHome.Tasks[0]
-	eligible := ListEligibleShards(current, submit.Spec)
-	if submit.GroupOwner != nil {
-		eligible = []uint32{*submit.GroupOwner}
-	}
-	if slices.Contains(eligible, pointer.OwnerShard) && ledger.CoversDeadline(pointer, submit.Spec.Deadline) {
-		return pointer, nil
-	}
-	atOwner, err := r.Shards.Query(ctx, pointer.OwnerShard, query)
-	if err == nil && (len(atOwner.Tasks) == 0 || hasPointer(atOwner)) {
-		err = status.Errorf(codes.FailedPrecondition, "an interrupted or expired submission tied request_id=%q to shard %d, which cannot take this spec; use another request_id",
-			submit.RequestId, pointer.OwnerShard)
-	}
-	return pointer, err
 }
 
 // A backup copies the shards one after another, and a forced recovery rolls

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
@@ -143,7 +144,7 @@ func (r *Router) decideBatch(ctx context.Context, current *directory.View, batch
 // followPointer directs the entry, whose task is a pointer, to the owner.
 func (e *Entry) followPointer() {
 	e.Command = copyWithoutRoute(e.Command)
-	e.Command.HasOwner = true
+	e.Command.HasOwner, e.Command.Ownership = true, ledger.GetOwnership(e.Task)
 	e.destination = directory.Homes{Current: e.Task.OwnerShard, Previous: e.Task.OwnerShard}
 }
 
@@ -186,6 +187,9 @@ func (r *Router) recordResult(ctx context.Context, shard uint32, entry *Entry, r
 		if status.Code(entry.Err) == codes.AlreadyExists {
 			entry.Task, entry.Err = r.matchDecryptedTask(ctx, shard, entry.Command, entry.Err)
 		}
+	}
+	if entry.Err == nil && IsPointer(entry.Task) && isTransferred(entry.Task) {
+		entry.Task, entry.Err = r.completeTransfer(ctx, entry.Command, entry.Task)
 	}
 	if entry.Err == nil && !IsPointer(entry.Task) {
 		r.OnDecision(entry.Task.Decision)

@@ -28,7 +28,7 @@ import (
 //  4. The directory drops the previous table, and the old home is no longer asked.
 //
 // An import is a submission that must be forwarded, so it is idempotent, and any
-// server may repeat it at any time. The owner of a request ID never changes: a new
+// server may repeat it at any time. It never changes the owner of a request ID: a new
 // home that is the owner, but has no task yet, gets a pointer to itself.
 
 // refreshSlotTable returns nil once this server's slot table is newer than staleVersion.
@@ -77,6 +77,7 @@ func (r *Router) importTasks(ctx context.Context, current *directory.View, sourc
 		home := current.FindHomes(task.Tenant, task.RequestId).Current
 		commands[home] = append(commands[home], &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
 			Tenant: task.Tenant, RequestId: task.RequestId, Spec: task.Spec, HasOwner: true, ForwardTo: &owner, SlotTableVersion: current.SlotTableVersion,
+			Ownership: ledger.GetOwnership(task),
 		}}})
 	}
 	homes := slices.Sorted(maps.Keys(commands))
