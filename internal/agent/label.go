@@ -21,6 +21,8 @@ type snapshotLabel struct {
 	OutputsAheadCount uint64 `json:"outputs_ahead_count,omitempty"`
 	// Exit lets a restored ledger give a task the outcome of its result.
 	Exit *ledgerpb.StoredExit `json:"exit,omitempty"`
+	// LastProducerID is StoredVersion.LastProducerId.
+	LastProducerID uint64 `json:"last_producer_id,omitempty"`
 }
 
 func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {
@@ -53,7 +55,7 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 		for _, snapshot := range snapshots {
 			if label, hasLabel := readLabel(snapshot); hasLabel || !snapshot.State.Exists() {
 				versions = append(versions, &ledgerpb.StoredVersion{
-					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID, Exit: label.Exit,
+					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID, Exit: label.Exit, LastProducerId: label.LastProducerID,
 					Checkpoint: &ledgerpb.Checkpoint{
 						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
 					},

@@ -135,7 +135,10 @@ func (s *session) run() {
 		if s.isConnected {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
-				c.applyInput(c.core.EndSession)
+				c.applyInput(func(now int64) {
+					c.core.RecordShardCellCount(uint32(s.reconnector.shardCellCount))
+					c.core.EndSession(now)
+				})
 			}
 		}
 		if err != nil {

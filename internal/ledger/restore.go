@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 // The settings that a shard has after it was restored from a backup or forced to recover.
 const (
@@ -39,4 +43,23 @@ func CountDecisions(version uint64) uint64 {
 		return version % DecisionVersionStride
 	}
 	return min(version, DecisionVersionStride)
+}
+
+// FindLastProducerID returns StoredVersion.LastProducerId for an instance with spec.
+func FindLastProducerID(spec *ledgerpb.Spec) (id uint64) {
+	for _, input := range spec.Inputs {
+		id = max(id, input.TaskId)
+	}
+	return id
+}
+
+// UnbindInputs removes the ids of the producers from the spec of task, a new record. Such a task can neither run nor be requeued.
+func UnbindInputs(task *ledgerpb.Task) {
+	spec := ReviseSpec(task)
+	spec.Inputs = slices.Clone(spec.Inputs)
+	for index, input := range spec.Inputs {
+		if input.Task != "" {
+			spec.Inputs[index] = &ledgerpb.Input{Task: input.Task, Path: input.Path}
+		}
+	}
 }

@@ -49,12 +49,10 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 		Deadline: cmp.Or(changes.GetDeadline(), present.Deadline), Priority: cmp.Or(changes.GetPriority(), present.Priority),
 		MaxDuration: cmp.Or(changes.GetMaxDuration(), present.MaxDuration), MayOverrun: present.MayOverrun && changes.GetMaxDuration() == 0,
 	}
-	if proto.Equal(amended, present) {
+	if !setAmendment(task, amended) {
 		return nil
 	}
-	spec := ledger.ReviseSpec(task)
-	spec.Original = cmp.Or(spec.Original, present)
-	ledger.ApplyAmendment(spec, amended)
+	spec := task.Spec
 	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {
 		return refuseAmendment(task, "max_duration is less than the %v that it has been granted", time.Duration(max(spec.Duration, grantedTime))*time.Millisecond)
 	}
@@ -104,7 +102,9 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 	if ledger.IsFinished(task) {
 		return refuseRejection(task)
 	}
-	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
+	p.supersedeLostUpdates(transaction, old, task)
+	return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: task})
 }
 
 // reviewWindow decides task, the updated record of old, which has an advance reservation. It returns

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -288,32 +287,18 @@ func TestRestoreDoesNotEndARequeuedTaskWithItsEarlierResult(t *testing.T) {
 	s.expectStatus("job", pb.Status_STATUS_PENDING)
 }
 
-// checkTaskIsNotStarted returns an error if the task has an instance.
-func (s *testShard) checkTaskIsNotStarted(requestID string) error {
-	if task := s.tasks[requestID]; ledger.IsStarted(task) {
-		return fmt.Errorf("task %q runs on cell %q", requestID, task.Cell)
-	}
-	return nil
-}
-
 // restoreWithout restores a backup that lacks only command, and finishes the restore.
 func (s *testShard) restoreWithout(command *pb.Command) {
-	expectEqual(s, "refusal of the lost command", s.planner.Execute(s.now, command).Refusal, pb.Refusal_REFUSAL_NONE)
-	for _, change := range slices.Backward(s.planner.committer.TakeChanges()) {
-		s.state.Revert(change)
-	}
-	s.state.RestoreTimelines(s.now)
+	inventory := s.loseCommands(command)
 	s.restore(second)
-	s.sendInventories(nil)
-	s.execute(newFinishCommand(false))
-	s.advance(10 * second)
+	s.finishRestoreWith(inventory)
 }
 
 func TestTaskThatWasCancelledAfterTheBackupDoesNotRunAgain(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
 	s.submit("job", 100, minute, 10*hour, asProgram)
 	s.restoreWithout(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("job")}})
-	require.ExpectedFailure(t, "restore-reruns-cancelled-task", s.checkTaskIsNotStarted("job"))
+	s.expectStatus("job", pb.Status_STATUS_CANCELLED)
 }
 
 func TestCellThatWasDegradedAfterTheBackupGetsNoWork(t *testing.T) {
@@ -322,7 +307,7 @@ func TestCellThatWasDegradedAfterTheBackupGetsNoWork(t *testing.T) {
 	publication.Telemetry.Degraded = true
 	s.restoreWithout(newPublishCommand(publication))
 	s.submit("job", 100, minute, 10*hour, onCell(restoredCells[0]))
-	require.ExpectedFailure(t, "restore-forgets-degraded-cell", s.checkTaskIsNotStarted("job"))
+	expectEqual(t, "the job is on the degraded cell that it prefers", s.tasks["job"].Cell == restoredCells[0], false)
 }
 
 func TestRestoredStageWithACheckpointDoesNotDependOnItsProducerAgain(t *testing.T) {
@@ -341,17 +326,17 @@ func TestRestoredStageWithACheckpointDoesNotDependOnItsProducerAgain(t *testing.
 }
 
 func TestRestoredOutcomeWaitsForVersion3(t *testing.T) {
-	for isForced, expected := range map[bool]pb.Status{false: pb.Status_STATUS_SUCCEEDED, true: pb.Status_STATUS_FAILED} {
+	for _, isForced := range []bool{false, true} {
 		s, task := newRestoredShard(t, 1)
 		s.planner.SetVersion3Check(func() bool { return false })
 		s.sendInventories(newStoredResult(task, 1, 1, 0, &pb.StoredExit{}))
-		s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "every server runs this release")
+		s.expectRefusal(newFinishCommand(isForced), pb.Refusal_REFUSAL_WRONG_STATE, "every server runs this release")
 		s.expectRefusal(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("job")}}, pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
 		s.expectRefusal(newCancelTasksCommand(1, &pb.Cancellation{Tenant: task.Tenant, RequestIdPrefix: "job"}), pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
 
-		s.planner.SetVersion3Check(func() bool { return !isForced })
+		s.planner.SetVersion3Check(func() bool { return true })
 		s.execute(newFinishCommand(isForced))
 
-		s.expectStatus("job", expected)
+		s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
 	}
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// reconcileInventory takes what a cell knows of the lost part of the history: its limit, and its stored versions.
+// reconcileInventory takes what a cell knows of the lost part of the history: its telemetry, its notices and its stored versions.
 func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
 	hasDeferredRequeue := p.hasDeferredRequeue
 	p.hasDeferredRequeue = false
-	if cell := p.fleet.cells.Get(cellName); cell != nil && inventory.SensedLimit != nil && p.state.IsReconciling() {
+	cell := p.fleet.cells.Get(cellName)
+	if cell == nil || !p.state.IsReconciling() {
+		return &ledgerpb.Result{}
+	}
+	p.repeatLostPublication(now, cell.Record, inventory.PreviousRecord)
+	if inventory.SensedLimit != nil {
 		telemetry, limits := cell.Record.Telemetry, cell.Record.Limits
 		sensed := timeline.Load{Power: inventory.SensedLimit.Power + telemetry.GetSafetyPower(), Heat: inventory.SensedLimit.Heat + telemetry.GetSafetyHeat()}
 		// The publisher does not repeat a cut that the lost part has acknowledged.
@@ -25,10 +30,12 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 			}
 		}
 	}
-	if hasDeferredRequeue {
-		// The versions are recorded for a forced finish. The refusal makes the cell repeat its inventory.
-		p.replicas.ReconcileInventory(now, cellName, &ledgerpb.InventoryReport{Versions: inventory.Versions})
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the inventory of cell %q has data of a requeued task, and not every server is upgraded", cellName)
+	hasDeferredUpdate, err := p.recordNotices(now, inventory.Notices)
+	if err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	if hasDeferredRequeue || hasDeferredUpdate {
+		return p.replicas.DeferInventory(now, cellName, inventory)
 	}
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
@@ -68,13 +75,19 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 			p.hasDeferredRequeue = true
 			return
 		}
-		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Exit == nil, findFinished)
+		needsInputs := version.Exit == nil
+		if producerID := version.LastProducerId; p.replicas.IsLostSequence(producerID) && p.state.Object(producerID) == nil {
+			// The backup has at most an earlier task with the producer's request ID, which was not requeued.
+			finished, needsInputs, findFinished = ledger.ReplaceSpec(finished, finished.Spec), false, func(string) *ledgerpb.Task { return nil }
+			ledger.UnbindInputs(finished)
+		}
+		p.reopenRestoredTask(max(now, p.state.Time()), finished, needsInputs, findFinished)
 	}
 }
 
 // reopenRestoredTask requeues finished, which has run since the backup, and returns its live record. Its dependencies
-// had succeeded then, so it first requeues those that the backup has as failed. It returns nil if an input has no producer or,
-// with needsInputs, if both the producer and its outputs have expired.
+// had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
+// its outputs are gone, the input stays unbound or, with needsInputs, the result is nil.
 func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
 	// Request IDs that were used again can form a cycle.
 	findOtherFinished := func(requestID string) *ledgerpb.Task {
@@ -110,15 +123,20 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsIn
 		case input.Task == "":
 		case producerID != 0:
 			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producerID, Path: input.Path, SizeBytes: input.SizeBytes}
-		case input.TaskId == 0 || needsInputs && p.state.Object(input.TaskId) == nil:
-			// A task that was rejected at its submission has no ids.
+		case p.state.Object(input.TaskId) != nil:
+		case needsInputs:
 			return nil
+		default:
+			inputs[index] = &ledgerpb.Input{Task: input.Task, Path: input.Path}
 		}
 	}
 	predecessor := ledger.ReplaceSpec(finished, nil)
 	replication.RaiseTaskCounters(finished.FinishedAt, now, predecessor)
 	predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
+	if amendment := p.replicas.FindNotice(task).GetAmendment(); amendment != nil {
+		setAmendment(task, amendment)
+	}
 	if task.Spec.Pipeline != nil {
 		slices.Sort(blockerIDs)
 		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))

@@ -38,6 +38,9 @@ type publisher struct {
 	cells      hashindex.Names[attachedCell]
 	byPlatform map[string][]*attachedCell
 	updates    arena.Arena[updateBlock]
+	// attachedCells has the values of cells, and noticeIndex is that of the first which got the last notice.
+	attachedCells []*attachedCell
+	noticeIndex   int
 
 	// Followers keep flags up to date too.
 	flags *schedule.FlagTracker
@@ -58,6 +61,8 @@ type subscription struct {
 type attachedCell struct {
 	name, platform string
 	session        *Session
+	// index is the cell's index in publisher.attachedCells.
+	index int
 	// update is the cell's entry in the session's pending response, or nil.
 	update *agentpb.ScheduleUpdate
 }
@@ -103,6 +108,7 @@ func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleU
 		fallthrough
 	default:
 		p.cells.Put(cell.name, cell)
+		cell.index, p.attachedCells = len(p.attachedCells), append(p.attachedCells, cell)
 		p.byPlatform[cell.platform] = append(p.byPlatform[cell.platform], cell)
 		session.addCell(cell.name)
 	}
@@ -187,6 +193,10 @@ func (p *publisher) closeSession(session *Session) {
 	for _, name := range session.listCells() {
 		cell := p.cells.Get(name)
 		p.cells.Delete(name)
+		last := p.attachedCells[len(p.attachedCells)-1]
+		p.attachedCells[cell.index] = last
+		p.attachedCells = slices.Delete(p.attachedCells, last.index, last.index+1)
+		last.index = cell.index
 		p.byPlatform[cell.platform] = slices.DeleteFunc(p.byPlatform[cell.platform], func(other *attachedCell) bool { return other == cell })
 	}
 }
@@ -218,6 +228,7 @@ func (p *publisher) publishChange(change *ledger.Change) {
 		schedule.AddChange(change, func(cellName string) *agentpb.ScheduleUpdate {
 			return p.getUpdate(p.cells.Get(cellName), sequence)
 		})
+		p.publishNotices(change)
 	}
 	p.flags.Observe(change, func(platform string) {
 		flags := p.flags.MakeFlags(platform)

@@ -81,6 +81,7 @@ type Cell struct {
 	disk      diskWatchdog
 	store     store
 	inventory inventory
+	history   historyCache
 }
 
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
@@ -125,6 +126,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		return
 	}
 	c.sequence = update.Sequence
+	c.history.addUpdate(update)
 	if update.Full {
 		c.clearSchedule()
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// maxInventoryPartLength bounds the versions in one InventoryReport.
+// maxInventoryPartLength bounds the versions, and the notices, in one InventoryReport.
 const maxInventoryPartLength = 1000
 
 // inventory tells the planner what the cell stores, after the ledger was restored
@@ -17,7 +17,8 @@ type inventory struct {
 	isListing bool
 	isListed  bool
 	// unreported lists the versions that no answered report has named.
-	unreported []*ledgerpb.StoredVersion
+	unreported        []*ledgerpb.StoredVersion
+	unreportedNotices []*ledgerpb.TaskNotice
 	// reportNumber is that of the part that awaits its result, or 0.
 	reportNumber uint64
 	retry        backoff
@@ -56,20 +57,26 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 		c.startOperation(&Operation{Kind: OperationList})
 	default:
 		part := v.unreported[:min(len(v.unreported), maxInventoryPartLength)]
+		notices := v.unreportedNotices[:min(len(v.unreportedNotices), maxInventoryPartLength)]
 		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{
 			Inventory: &ledgerpb.InventoryReport{
-				Versions: part, IsLast: len(part) == len(v.unreported), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
+				Versions: part, Notices: notices, IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
+				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount,
 			},
 		}})
 	}
 	return Never
 }
 
+func (v *inventory) isLastPart() bool {
+	return max(len(v.unreported), len(v.unreportedNotices)) <= maxInventoryPartLength
+}
+
 func (c *Cell) completeListing(result Result) {
 	v := &c.inventory
 	v.isListing = false
 	v.isListed = result.Status == StatusOK
-	v.unreported = slices.Concat(result.Versions, v.fencedInstances)
+	v.unreported, v.unreportedNotices = slices.Concat(result.Versions, v.fencedInstances), c.history.notices
 	if !v.isListed {
 		v.retry.recordFailure(c.now)
 	}
@@ -80,11 +87,12 @@ func (c *Cell) completeListing(result Result) {
 func (c *Cell) completeInventoryPart(isAccepted bool) {
 	v := &c.inventory
 	v.reportNumber = 0
-	if isAccepted && len(v.unreported) > maxInventoryPartLength {
-		v.unreported = v.unreported[maxInventoryPartLength:]
+	if isAccepted && !v.isLastPart() {
+		v.unreported = v.unreported[min(len(v.unreported), maxInventoryPartLength):]
+		v.unreportedNotices = v.unreportedNotices[min(len(v.unreportedNotices), maxInventoryPartLength):]
 		return
 	}
-	v.isListed, v.unreported = false, nil
+	v.isListed, v.unreported, v.unreportedNotices = false, nil, nil
 	v.retry.recordFailure(c.now)
 }
 

@@ -18,16 +18,16 @@ import (
 // one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
 
 // adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
-// Unless isFinal, it omits each task whose outcome awaits the upgrade.
-func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport, isFinal bool) error {
+// It omits each task whose outcome awaits the upgrade.
+func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
-		if task := m.findListedTask(setting); task != nil && (isFinal || m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
+		if task := m.findListedTask(setting); task != nil && (m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
 			if err := m.adoptVersions(now, task, m.listHeldVersions(task, decodeListedVersions(setting)), report); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return m.repeatCancellations(now, report)
 }
 
 func makeListedVersionsKey(taskID uint64) string {
@@ -87,7 +87,9 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 			m.adoptPoint(now, task, object, version)
 		}
 	}
-	if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
+	if producerID := candidates[len(candidates)-1].LastProducerId; producerID != 0 && producerID != ledger.FindLastProducerID(task.Spec) {
+		ledger.UnbindInputs(task)
+	} else if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
 		return nil
 	}
 	m.syncPoints(task, object)
@@ -227,7 +229,11 @@ func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Ob
 
 // adoptOutcome finishes task, a new record that has adopted its result. exit is nil if the result has none.
 func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.Object, exit *ledgerpb.StoredExit) {
-	if exit == nil || !m.committer.HasVersion3() {
+	if m.wasCancelled(task) {
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+		return
+	}
+	if exit == nil {
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"
 		return

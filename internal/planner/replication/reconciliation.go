@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,10 @@ const (
 	listedVersionsPrefix = "restore/versions/"
 	// awaitedPlatformPrefix precedes the name of a platform of which the backup has no cell.
 	awaitedPlatformPrefix = "restore/platforms/"
+	// deferredCellPrefix precedes the name of a cell whose inventory was refused until the upgrade.
+	deferredCellPrefix = "restore/deferred/"
+	// previousCellCountKey has, in decimal, the highest InventoryReport.PreviousCellCount.
+	previousCellCountKey = "restore/cell-count"
 )
 
 // ReconcileInventory records the versions on a cell's disk. After the last inventory, each task adopts one of its versions.
@@ -44,9 +49,48 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
+// DeferInventory records the versions of an inventory that needs an upgraded cluster. Its refusal makes the cell repeat the inventory.
+func (m *Manager) DeferInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
+	if err := m.commitSetting(now, deferredCellPrefix+cellName, []byte{1}); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	m.ReconcileInventory(now, cellName, &ledgerpb.InventoryReport{Versions: inventory.Versions, Notices: inventory.Notices})
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the inventory of cell %q shows a requeue or an update, and not every server is upgraded", cellName)
+}
+
+// isInventoryDeferred reports whether the cell of setting, which has deferredCellPrefix, has had no chance to repeat its inventory, or is about to.
+func (m *Manager) isInventoryDeferred(setting *ledgerpb.Setting) bool {
+	cell := m.state.Cell(strings.TrimPrefix(setting.Key, deferredCellPrefix))
+	return cell != nil && cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE &&
+		(!m.IsUpgraded() || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED)
+}
+
+func (m *Manager) commitSetting(now int64, key string, value []byte) error {
+	transaction := m.committer.NewTransaction(now)
+	transaction.Settings = []*ledgerpb.Setting{{Key: key, Value: value, Revision: transaction.Sequence}}
+	return m.committer.Commit(transaction)
+}
+
+func (m *Manager) getPreviousCellCount() int {
+	count, _ := strconv.Atoi(string(m.state.Setting(previousCellCountKey).GetValue())) // A missing setting is 0.
+	return count
+}
+
 func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *ledgerpb.InventoryReport, report *umbrav1.RestoreReport) error {
 	for _, version := range inventory.Versions {
 		if err := m.recordVersion(now, cell, version, report); err != nil {
+			return err
+		}
+	}
+	for _, notice := range inventory.Notices {
+		if task := m.state.Task(notice.TaskId); task != nil && !m.state.MayAdoptData(task) {
+			if err := m.repeatCancellation(now, task, report); err != nil {
+				return err
+			}
+		}
+	}
+	if count := int(inventory.PreviousCellCount); count > m.getPreviousCellCount() {
+		if err := m.commitSetting(now, previousCellCountKey, []byte(strconv.Itoa(count))); err != nil {
 			return err
 		}
 	}
@@ -56,7 +100,7 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 	if report.CellsWithoutInventory = m.countCellsWithoutInventory(cell.Name); report.CellsWithoutInventory > 0 {
 		return nil
 	}
-	return m.adoptListedVersions(now, report, false)
+	return m.adoptListedVersions(now, report)
 }
 
 // IsVersionOf reports whether task, which may be nil, has stored version. The id alone does not
@@ -110,7 +154,7 @@ func addHolder(listed *ledgerpb.ListedVersions, task *ledgerpb.Task, version *le
 		if !isKnown && ledger.CompareVersions(content, ledger.GetLastVersion(task)) <= 0 {
 			return false
 		}
-		listed.Versions = slices.Insert(listed.Versions, index, &ledgerpb.ListedVersion{Checkpoint: version.Checkpoint, Exit: version.Exit})
+		listed.Versions = slices.Insert(listed.Versions, index, &ledgerpb.ListedVersion{Checkpoint: version.Checkpoint, Exit: version.Exit, LastProducerId: version.LastProducerId})
 	}
 	entry := listed.Versions[index]
 	// A cell releases a state tree only when its task has finished, of which the other cells may not have learned.
@@ -155,11 +199,15 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
-	if !command.Force && !m.committer.HasVersion3() && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "tasks that ended after the backup keep their outcomes only once every server runs this release; wait for that, or force the restore to finish, which fails them")
+	if !m.committer.HasVersion3() && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) ||
+		slices.ContainsFunc(listSettings(m.state, deferredCellPrefix), m.isInventoryDeferred) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "outcomes, requeues and updates since the backup are kept only once every server runs this release; "+
+			"start or remove each missing server, and repeat the call after a few seconds")
 	}
-	err := m.adoptListedVersions(now, report, true)
-	if err != nil {
+	if err := m.adoptListedVersions(now, report); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	if err := m.failUnboundTasks(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	for _, object := range m.state.Objects() {
@@ -170,9 +218,18 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if err := m.commitReportLists(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
+	for deletions := range slices.Chunk(listDeletions(m.state, noticePrefix), restoreChunkRecords) {
+		transaction := m.committer.NewTransaction(now)
+		transaction.Settings = deletions
+		if err := m.committer.Commit(transaction); err != nil {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+		}
+	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix), encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, previousCellCountKey, backupSequenceKey),
+		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
+	resumeExpiry(m.state, transaction, report.RestoreTime.AsTime().UnixMilli())
 	for cell := range m.state.Cells("") {
 		record := lifecycle.CopyCell(cell.Record)
 		// The cell may have been retired since the backup, so repair must not release other copies in favor of its own.
@@ -185,7 +242,25 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
-// countCellsWithoutInventory counts one cell for each platform of which none is known.
+// failUnboundTasks fails each live task that has run with an input which the ledger lacks. It keeps the outputs that it has adopted.
+func (m *Manager) failUnboundTasks(now int64, report *umbrav1.RestoreReport) error {
+	for _, object := range m.state.Objects() {
+		old := m.state.Task(object.Id)
+		if !slices.ContainsFunc(old.GetSpec().GetInputs(), func(input *ledgerpb.Input) bool { return input.Task != "" && input.TaskId == 0 }) {
+			continue
+		}
+		task := lifecycle.CopyTask(old)
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+		task.Failure = "the task has read the outputs of a task that the restored ledger lacks; submit both again"
+		report.EndedTasks = append(report.EndedTasks, toTaskName(task))
+		if err := m.committer.CommitTasks(now, task); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countCellsWithoutInventory includes the cells that the ledger lacks: as many as the agents remember, and at least one for each unknown platform.
 func (m *Manager) countCellsWithoutInventory(exceptCell string) uint64 {
 	var count uint64
 	awaited := map[string]bool{}
@@ -198,7 +273,7 @@ func (m *Manager) countCellsWithoutInventory(exceptCell string) uint64 {
 			count++
 		}
 	}
-	return count + uint64(len(awaited))
+	return count + uint64(max(len(awaited), m.getPreviousCellCount()-m.state.CellCount()))
 }
 
 func listSettings(state *ledger.State, prefix string) (settings []*ledgerpb.Setting) {

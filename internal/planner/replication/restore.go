@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,6 +19,8 @@ const (
 	// minLostTime allows, in milliseconds, for the error of the restoring machine's clock.
 	minLostTime         = 3_600_000
 	restoreChunkRecords = 256
+	// maxRestorePause is the longest time, in milliseconds, for which a restore pauses expiry.
+	maxRestorePause = 24 * 3_600_000
 )
 
 // lostPeriod is the time between a backup and its restore, in Unix milliseconds.
@@ -52,12 +55,16 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	}
 	// This comes first, so that a recovery that is interrupted and repeated knows the raised epochs for its own.
 	addTransaction().Settings = []*ledgerpb.Setting{{Key: ledger.ReconcilingKey, Value: []byte("true"), Revision: firstSequence}}
+	if first := transactions[0]; !state.IsReconciling() {
+		first.Settings = append(first.Settings, &ledgerpb.Setting{Key: backupSequenceKey, Value: strconv.AppendUint(nil, state.Sequence(), 10), Revision: firstSequence})
+	}
+	pauseExpiry(state, transactions[0])
 	report := &umbrav1.RestoreReport{RestoreTime: toTimestamp(now), UnfinishedTaskCount: uint64(state.TaskCount())}
 	if lost.start > 0 {
 		report.BackupTime = toTimestamp(lost.start)
 	}
 	// The backup may have been taken during or after another reconciliation.
-	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, ledger.RestoreListPrefix), restoreChunkRecords) {
+	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, noticePrefix, deferredCellPrefix, ledger.RestoreListPrefix), restoreChunkRecords) {
 		addTransaction().Settings = deletions
 	}
 	hasCell := map[string]bool{}
@@ -98,6 +105,24 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	transaction.Policy = policy
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
 	return transactions
+}
+
+// pauseExpiry makes transaction, the first of a restore, keep the backup's finished tasks. A cell may show that one was requeued before it expired.
+func pauseExpiry(state *ledger.State, transaction *ledgerpb.Transaction) {
+	retention := state.ComputeRetention(state.Time())
+	if expiry := cmp.Or(retention.Expiry, &ledgerpb.Expiry{}); state.Time() > 0 && expiry.PausedUntil <= transaction.Time {
+		expiry.PausedAt, expiry.PausedUntil = retention.GetExpiryTime(), transaction.Time+maxRestorePause
+		transaction.Settings = append(transaction.Settings, encodeSetting(transaction, ledger.ExpiryKey, expiry))
+	}
+}
+
+// resumeExpiry makes transaction end the pause that began with the restore at restoreTime.
+func resumeExpiry(state *ledger.State, transaction *ledgerpb.Transaction, restoreTime int64) {
+	// After a gap in time, the committer adds the setting with a pause of its own.
+	if expiry := ledger.DecodeExpiry(state.Setting(ledger.ExpiryKey)); expiry.GetPausedUntil() == restoreTime+maxRestorePause && !state.HasTimeGap(transaction.Time) {
+		expiry.PausedUntil = min(expiry.PausedUntil, transaction.Time)
+		transaction.Settings = append(transaction.Settings, encodeSetting(transaction, ledger.ExpiryKey, expiry))
+	}
 }
 
 // RestoredCause is the cause of the decisions that a restore makes.

@@ -39,11 +39,23 @@ func AddChange(change *ledger.Change, getUpdate func(cellName string) *agentpb.S
 	}
 }
 
-// isVisibleToAgent reports whether more than a cell's limits and telemetry has changed.
+// isVisibleToAgent reports whether the agent acts on the change, or needs it for the inventory of a restore.
 func isVisibleToAgent(old, cell *ledgerpb.Cell) bool {
 	return old == nil || cell.Deleted || old.Liveness != cell.Liveness || old.Incarnation != cell.Incarnation ||
 		old.Reconciliation != cell.Reconciliation || ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) ||
-		ledger.HasDiskFault(old) != ledger.HasDiskFault(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
+		ledger.HasDiskFault(old) != ledger.HasDiskFault(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent) ||
+		old.Telemetry.GetDegraded() != cell.Telemetry.GetDegraded() || !isSameForecast(old.Limits, cell.Limits) ||
+		old.Telemetry.GetSafetyPower() != cell.Telemetry.GetSafetyPower() || old.Telemetry.GetSafetyHeat() != cell.Telemetry.GetSafetyHeat()
+}
+
+// isSameForecast reports whether old equals limits from the start of limits on.
+func isSameForecast(old, limits []*ledgerpb.LimitStep) bool {
+	if len(limits) == 0 || len(old) < len(limits) {
+		return len(old) == len(limits)
+	}
+	return slices.EqualFunc(old[len(old)-len(limits):], limits, func(oldStep, step *ledgerpb.LimitStep) bool {
+		return max(oldStep.Start, limits[0].Start) == step.Start && oldStep.Power == step.Power && oldStep.Heat == step.Heat
+	})
 }
 
 // getScheduledCells returns the cell and the move target of a started task. Either may be empty.
