@@ -118,9 +118,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	if isPrecopy {
 		resume()
 	} else {
-		request.AppendOnly, request.KeepsEmptyDirectories = w.capturedOutputs, plan.isSuccess
+		request.AppendOnly, request.AddedDigests, request.KeepsEmptyDirectories = w.capturedOutputs, map[string]string{}, plan.isSuccess
 		for _, output := range plan.addedOutputs {
-			request.AddedPaths = append(request.AddedPaths, output.Name)
+			request.AddedDigests[output.Name] = output.Digest
 		}
 		if request.Metadata, err = json.Marshal(snapshotLabel{
 			LastProducerID: ledger.FindLastProducerID(task.Spec),

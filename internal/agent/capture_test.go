@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"lukechampine.com/blake3"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -83,7 +85,7 @@ func startScriptedProgram(t *testing.T) *scriptedProgram {
 
 // runStep stages an output, and records its name as the state.
 func (p *scriptedProgram) runStep(name string) *umbrav1.Output {
-	job, output := p.workspace.job, &umbrav1.Output{Name: name}
+	job, output := p.workspace.job, &umbrav1.Output{Name: name, Digest: fmt.Sprintf("%x", blake3.Sum256([]byte(name)))}
 	path := filepath.Join(job.ResultDirectory, driver.OutputDirectoryName, name)
 	require.NoError(p.t, errors.Join(
 		os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(name), 0o600), os.WriteFile(filepath.Join(job.StateDirectory, "step"), []byte(name), 0o600)))

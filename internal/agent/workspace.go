@@ -245,6 +245,20 @@ func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 	return err
 }
 
+// ReadSavedLog implements [driver.Host].
+func (w *workspace) ReadSavedLog(ctx context.Context, fileName string) (content []byte) {
+	tree, err := w.cell.store.OpenResult(context.WithoutCancel(ctx), checkpoint.ObjectID(w.taskID), w.lastVersion)
+	if err != nil {
+		return nil
+	}
+	defer tree.Close()
+	_ = tree.ReadFile(driver.LogDirectoryName+"/"+fileName, 0, func(data []byte) error { // A reader learns of the unread rest as a gap.
+		content = append(content, data...)
+		return nil
+	})
+	return content
+}
+
 // GetLeaseExpiry implements driver.Host.
 func (w *workspace) GetLeaseExpiry() time.Time { return w.cell.agent.lease.getExpiryTime() }
 

@@ -2,13 +2,16 @@ package checkpoint
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"lukechampine.com/blake3"
 )
 
-// ErrSourceDamaged means that a file of an [AppendOnlyDirectory] is missing, or differs from what an earlier version holds.
+// ErrSourceDamaged means that a file of an [AppendOnlyDirectory] is missing, or differs from what an earlier version holds or its digest says.
 var ErrSourceDamaged = errors.New("the working copy is damaged")
 
 // AppendOnlyDirectory is a directory at the top of a result tree. Each version holds exactly the
@@ -60,13 +63,12 @@ func (d *AppendOnlyDirectory) indexFiles(m *manifest) map[string]fileContent {
 	return files
 }
 
-// selectEntries leaves t only those entries of the directory that are, or contain, a file of the last version or of addedPaths.
-func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedPaths []string, keepsDirectories bool) {
-	addedPaths = slices.Sorted(slices.Values(addedPaths))
+// selectEntries leaves t only those entries of the directory that are, or contain, a file of the last version or of addedDigests.
+func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedDigests map[string]string, keepsDirectories bool) {
 	isSelected := map[*entry]bool{}
 	for _, e := range slices.Backward(t.entries) {
 		path, isBelow := d.getRelativePath(&e.entry)
-		if _, isAdded := slices.BinarySearch(addedPaths, path); !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] || keepsDirectories && e.kind == kindDirectory {
+		if _, isAdded := addedDigests[path]; !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] || keepsDirectories && e.kind == kindDirectory {
 			isSelected[&e.entry], isSelected[e.parent] = true, true
 		}
 	}
@@ -75,10 +77,10 @@ func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedPaths []string,
 }
 
 // verifyFiles returns the directory's files in captured, whose chunks w has added. Its error is
-// [ErrSourceDamaged] unless those are the files of the last version and addedCount others.
-func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captured *manifest, addedCount int) (map[string]fileContent, error) {
+// [ErrSourceDamaged] unless those are the files of the last version and of addedDigests.
+func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captured *manifest, addedDigests map[string]string) (map[string]fileContent, error) {
 	files := d.indexFiles(captured)
-	if expected := len(d.files) + addedCount; len(files) != expected {
+	if expected := len(d.files) + len(addedDigests); len(files) != expected {
 		return nil, fmt.Errorf("%s has %d of its %d files: %w", d.name, len(files), expected, ErrSourceDamaged)
 	}
 	tree := &storedTree{object: w.object}
@@ -97,6 +99,18 @@ func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captur
 		}
 		if !isEqual {
 			return nil, fmt.Errorf("%s/%s has changed: %w", d.name, path, ErrSourceDamaged)
+		}
+	}
+	for path, expected := range addedDigests {
+		if err := w.flush(); err != nil {
+			return nil, err
+		}
+		hasher := blake3.New(len(Digest{}), nil)
+		if err := tree.copyFile(ctx, &entry{size: files[path].size, extents: files[path].extents}, 0, hasher); err != nil {
+			return nil, err
+		}
+		if actual := hex.EncodeToString(hasher.Sum(nil)); actual != expected {
+			return nil, fmt.Errorf("%s/%s has digest %s, expected %s: %w", d.name, path, actual, expected, ErrSourceDamaged)
 		}
 	}
 	return files, nil

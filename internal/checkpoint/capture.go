@@ -20,9 +20,10 @@ type CaptureRequest struct {
 	// RepeatStateOf, if set, replaces State: the version gets the state tree of
 	// that earlier version. The zero Version stands for an empty tree.
 	RepeatStateOf *Version
-	// AppendOnly, if set, restricts a directory of Result to its earlier files and AddedPaths, which are relative to it. A successful capture adds them to it.
+	// AppendOnly, if set, restricts a directory of Result to its earlier files and AddedDigests. A successful capture adds those to it.
 	AppendOnly *AppendOnlyDirectory
-	AddedPaths []string
+	// AddedDigests holds the hexadecimal BLAKE3 digest that each added file must have, by its path below that directory.
+	AddedDigests map[string]string
 	// KeepsEmptyDirectories exempts directories from that restriction.
 	KeepsEmptyDirectories bool
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
@@ -89,7 +90,7 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 			return Snapshot{}, err
 		}
 		if tree.kind == ResultTree && request.AppendOnly != nil {
-			request.AppendOnly.selectEntries(tree, request.AddedPaths, request.KeepsEmptyDirectories)
+			request.AppendOnly.selectEntries(tree, request.AddedDigests, request.KeepsEmptyDirectories)
 		}
 		trees, totalBytes = append(trees, tree), totalBytes+tree.dataBytes
 	}
@@ -133,7 +134,7 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 	if request.AppendOnly == nil {
 		return captured.Snapshot, w.commit(captured)
 	}
-	files, err := request.AppendOnly.verifyFiles(ctx, w, manifests[ResultTree], len(request.AddedPaths))
+	files, err := request.AppendOnly.verifyFiles(ctx, w, manifests[ResultTree], request.AddedDigests)
 	if err == nil {
 		err = w.commit(captured)
 	}

@@ -107,6 +107,10 @@ func (t *storedTree) readFile(ctx context.Context, path string, offset int64, de
 	if offset < 0 || offset > file.size {
 		return fmt.Errorf("read %q: offset=%d is outside its %d bytes", path, offset, file.size)
 	}
+	return t.copyFile(ctx, file, offset, destination)
+}
+
+func (t *storedTree) copyFile(ctx context.Context, file *entry, offset int64, destination io.Writer) error {
 	for offset < file.size {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -105,6 +105,8 @@ type Image struct {
 
 // Host is the agent's side of one instance. It is safe for concurrent use.
 type Host interface {
+	// ReadSavedLog returns as much as is readable of a log file in the last version. It may be called only within Pause.
+	ReadSavedLog(ctx context.Context, fileName string) []byte
 	// RequestCheckpoint blocks until a checkpoint that was captured after the
 	// call began is acknowledged, and with it every output staged before the
 	// call. It returns an error if the instance is stopped first.

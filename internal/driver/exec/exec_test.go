@@ -156,6 +156,7 @@ type testJob struct {
 	// onCheckpoint, if set, is called during the pause of each requested checkpoint.
 	onCheckpoint            func()
 	allowsInconsistentCalls atomic.Bool
+	savedLogs               map[string]string
 }
 
 func (j *testJob) NotifyEnd() { j.hasEnded.Store(true) }
@@ -163,6 +164,10 @@ func (j *testJob) NotifyEnd() { j.hasEnded.Store(true) }
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
 func (j *testJob) GetTask() *ledgerpb.Task { return j.Task }
+
+func (j *testJob) ReadSavedLog(_ context.Context, fileName string) []byte {
+	return []byte(j.savedLogs[fileName])
+}
 
 func (j *testJob) GetLeaseExpiry() time.Time {
 	return time.Now().Add(time.Minute)

@@ -225,7 +225,9 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 		i.points.recordPause(i.hasFailed())
 	}
 	for _, pipe := range i.logs {
-		pipe.drain()
+		if err := pipe.drain(func(fileName string) []byte { return i.job.Host.ReadSavedLog(ctx, fileName) }); err != nil {
+			return nil, err
+		}
 	}
 	// The state may record a finished PUT as done, so no checkpoint holds one without the other.
 	if hasEnded, _ := i.sandbox.GetCommandStatus(); !hasEnded && !i.IsStateConsistent() {

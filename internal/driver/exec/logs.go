@@ -60,12 +60,14 @@ func (p *logPipe) copyAvailable(descriptor uintptr) (hasEnded bool) {
 	}
 }
 
-// drain stores everything that a stopped job has written, or marks it as missing.
-func (p *logPipe) drain() {
+// drain stores everything that a stopped job has written, or marks it as missing. It passes readSaved to RepairSegments.
+func (p *logPipe) drain(readSaved func(fileName string) []byte) error {
 	_ = p.raw.Control(func(descriptor uintptr) { p.copyAvailable(descriptor) }) // fails only after close
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	err := p.writer.RepairSegments(readSaved)
 	_ = p.writer.MarkGap() // fails only on a disk that cannot store a version either
+	return err
 }
 
 // writeNotice adds the driver's own text to the stream.

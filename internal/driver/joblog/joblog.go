@@ -9,9 +9,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // The names of the streams.
@@ -111,6 +113,8 @@ type Writer struct {
 	stream    string
 	position  Position
 	segments  []Segment
+	// checksums holds the CRC-32 that each of segments should have, by its start.
+	checksums map[Position]uint32
 	file      *os.File // of the last segment; nil if the next write starts one
 }
 
@@ -121,7 +125,14 @@ func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: segments}
+	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: segments, checksums: map[Position]uint32{}}
+	for _, segment := range segments {
+		content, err := os.ReadFile(filepath.Join(directory, segment.FileName()))
+		if err != nil {
+			return nil, err
+		}
+		w.checksums[segment.Start] = crc32.ChecksumIEEE(content)
+	}
 	if count := len(w.segments); count > 0 && w.segments[count-1].Start.Epoch == epoch {
 		w.position = w.segments[count-1].End()
 	}
@@ -151,6 +162,27 @@ func (w *Writer) MarkGap() error {
 	return errors.Join(w.startSegment(), w.Close())
 }
 
+// RepairSegments replaces each segment that the disk has damaged with its saved
+// prefix, which readSaved returns for a file name. The rest becomes a gap.
+func (w *Writer) RepairSegments(readSaved func(fileName string) []byte) error {
+	for index, segment := range w.segments {
+		path := filepath.Join(w.directory, segment.FileName())
+		content, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		if err == nil && int64(len(content)) == segment.Size && crc32.ChecksumIEEE(content) == w.checksums[segment.Start] {
+			continue
+		}
+		saved := readSaved(segment.FileName())
+		if err := errors.Join(w.Close(), os.RemoveAll(path), os.WriteFile(path, saved, 0o600)); err != nil {
+			return err
+		}
+		w.segments[index].Size, w.checksums[segment.Start] = int64(len(saved)), crc32.ChecksumIEEE(saved)
+	}
+	return nil
+}
+
 func (w *Writer) appendToSegment(data []byte) (int, error) {
 	if w.file == nil {
 		if err := w.startSegment(); err != nil {
@@ -160,6 +192,7 @@ func (w *Writer) appendToSegment(data []byte) (int, error) {
 	segment := &w.segments[len(w.segments)-1]
 	count, err := w.file.Write(data[:min(int64(len(data)), maxSegmentBytes-segment.Size)])
 	segment.Size += int64(count)
+	w.checksums[segment.Start] = crc32.Update(w.checksums[segment.Start], crc32.IEEETable, data[:count])
 	w.position = segment.End()
 	if err == nil && segment.Size == maxSegmentBytes {
 		err = w.Close()
@@ -175,6 +208,7 @@ func (w *Writer) startSegment() error {
 		if err := os.Rename(filepath.Join(w.directory, w.segments[index].FileName()), path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
+		delete(w.checksums, w.segments[index].Start)
 		w.segments = w.segments[:index]
 	}
 	var keptBytes int64
@@ -182,9 +216,10 @@ func (w *Writer) startSegment() error {
 		keptBytes += segment.Size
 	}
 	for keptBytes+maxSegmentBytes > MaxStreamBytes || len(w.segments) >= maxSegmentCount {
-		if err := os.Remove(filepath.Join(w.directory, w.segments[0].FileName())); err != nil {
+		if err := os.Remove(filepath.Join(w.directory, w.segments[0].FileName())); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
+		delete(w.checksums, w.segments[0].Start)
 		keptBytes -= w.segments[0].Size
 		w.segments = w.segments[1:]
 	}
