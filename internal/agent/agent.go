@@ -134,6 +134,9 @@ func Run(ctx context.Context, config Config) error {
 	if a.metrics, err = newMetrics(a); err != nil {
 		return err
 	}
+	if err := a.loadHistory(); err != nil {
+		a.Logger.Warn("history of the previous process not loaded", "error", err)
+	}
 	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
@@ -150,6 +153,9 @@ func Run(ctx context.Context, config Config) error {
 		c.close()
 	}
 	a.goroutines.Wait()
+	if err := a.saveHistory(); err != nil {
+		a.Logger.Warn("history not saved", "error", err)
+	}
 	for _, c := range a.cells {
 		err = errors.Join(err, c.removeWorkspaces())
 	}

@@ -126,7 +126,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		return
 	}
 	c.sequence = update.Sequence
-	c.history.addUpdate(update)
+	c.cacheHistory(update)
 	if update.Full {
 		c.clearSchedule()
 	}

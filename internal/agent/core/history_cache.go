@@ -9,12 +9,18 @@ import (
 // historyCache holds the parts of an inventory that are not on the disk: what the schedules have shown, and a backup may lack.
 type historyCache struct {
 	// notices is in order of arrival. Its elements are never overwritten.
-	notices        []*ledgerpb.TaskNotice
-	record         *ledgerpb.Cell
-	shardCellCount uint32
+	notices            []*ledgerpb.TaskNotice
+	record             *ledgerpb.Cell
+	shardCellCount     uint32
+	discardedInstances []*ledgerpb.DiscardedInstance
 }
 
-func (h *historyCache) addUpdate(update *agentpb.ScheduleUpdate) {
+// cacheHistory precedes the application of update.
+func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
+	h := &c.history
+	if update.Record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE {
+		h.discardedInstances = c.listDiscardedInstances()
+	}
 	h.notices = append(h.notices, update.Notices...)
 	h.notices = h.notices[max(0, len(h.notices)-ledger.MaxNoticesPerCell):]
 	if record := update.Record; record != nil &&
@@ -28,4 +34,28 @@ func (c *Cell) RecordShardCellCount(count uint32) {
 	if c.isSynchronized && (!c.isReconciling() || count > c.history.shardCellCount) {
 		c.history.shardCellCount = count
 	}
+}
+
+// listDiscardedInstances uses the last schedule outside a reconciliation, because an instance that the restore has fenced may have a valid result.
+func (c *Cell) listDiscardedInstances() (instances []*ledgerpb.DiscardedInstance) {
+	if !c.hasSchedule || c.isReconciling() {
+		return c.history.discardedInstances
+	}
+	for _, o := range c.store.objects {
+		for _, logs := range o.record.GetUnsavedLogs() {
+			instances = append(instances, &ledgerpb.DiscardedInstance{TaskId: o.record.Id, Tenant: o.record.Tenant, Epoch: logs.Epoch})
+		}
+	}
+	return instances
+}
+
+// ExportHistory returns what only this process's memory can contribute to an inventory.
+func (c *Cell) ExportHistory() *ledgerpb.InventoryReport {
+	h := &c.history
+	return &ledgerpb.InventoryReport{Notices: h.notices, PreviousRecord: h.record, PreviousCellCount: h.shardCellCount, DiscardedInstances: c.listDiscardedInstances()}
+}
+
+// ImportHistory gives a cell without a schedule the result of an earlier process's ExportHistory.
+func (c *Cell) ImportHistory(exported *ledgerpb.InventoryReport) {
+	c.history = historyCache{exported.GetNotices(), exported.GetPreviousRecord(), exported.GetPreviousCellCount(), exported.GetDiscardedInstances()}
 }

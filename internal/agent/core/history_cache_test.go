@@ -33,3 +33,22 @@ func TestInventoryHasWhatTheSchedulesBeforeTheRestoreHaveShown(t *testing.T) {
 		t.Errorf("%d notices and is_last = %t, expected a first part of 1000 without the oldest notice", len(inventory.Notices), inventory.IsLast)
 	}
 }
+
+func TestInventoryNamesOnlyTheInstancesThatWereDiscardedBeforeTheRestore(t *testing.T) {
+	newRecord := func(epoch uint64) *pb.Object {
+		object := newObject(1, nil)
+		object.UnsavedLogs = []*pb.UnsavedLogs{{Epoch: epoch, Cell: "other"}}
+		return object
+	}
+	h := newHarness(t, newRecord(3))
+	h.cell.SetSensorLost(false)
+
+	for range 2 {
+		h.connect(&pb.Cell{Reconciliation: pb.Reconciliation_RECONCILIATION_INVENTORY_DUE}, newRecord(1))
+	}
+	h.complete(core.OperationList, core.Result{})
+
+	if instances := takeReport(h, (*pb.Report).GetInventory).DiscardedInstances; len(instances) != 1 || instances[0].Epoch != 3 {
+		t.Errorf("discarded_instances = %v, expected only epoch 3", instances)
+	}
+}

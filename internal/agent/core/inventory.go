@@ -6,7 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// maxInventoryPartLength bounds the versions, and the notices, in one InventoryReport.
+// maxInventoryPartLength bounds each list in one InventoryReport.
 const maxInventoryPartLength = 1000
 
 // inventory tells the planner what the cell stores, after the ledger was restored
@@ -17,8 +17,9 @@ type inventory struct {
 	isListing bool
 	isListed  bool
 	// unreported lists the versions that no answered report has named.
-	unreported        []*ledgerpb.StoredVersion
-	unreportedNotices []*ledgerpb.TaskNotice
+	unreported         []*ledgerpb.StoredVersion
+	unreportedNotices  []*ledgerpb.TaskNotice
+	unreportedDiscards []*ledgerpb.DiscardedInstance
 	// reportNumber is that of the part that awaits its result, or 0.
 	reportNumber uint64
 	retry        backoff
@@ -56,11 +57,10 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 		v.isListing = true
 		c.startOperation(&Operation{Kind: OperationList})
 	default:
-		part := v.unreported[:min(len(v.unreported), maxInventoryPartLength)]
-		notices := v.unreportedNotices[:min(len(v.unreportedNotices), maxInventoryPartLength)]
 		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{
 			Inventory: &ledgerpb.InventoryReport{
-				Versions: part, Notices: notices, IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
+				Versions: getFirstPart(v.unreported), Notices: getFirstPart(v.unreportedNotices), DiscardedInstances: getFirstPart(v.unreportedDiscards),
+				IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
 				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount,
 			},
 		}})
@@ -68,15 +68,22 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	return Never
 }
 
+func getFirstPart[Item any](items []Item) []Item {
+	return items[:min(len(items), maxInventoryPartLength)]
+}
+
+func dropFirstPart[Item any](items []Item) []Item { return items[len(getFirstPart(items)):] }
+
 func (v *inventory) isLastPart() bool {
-	return max(len(v.unreported), len(v.unreportedNotices)) <= maxInventoryPartLength
+	return max(len(v.unreported), len(v.unreportedNotices), len(v.unreportedDiscards)) <= maxInventoryPartLength
 }
 
 func (c *Cell) completeListing(result Result) {
 	v := &c.inventory
 	v.isListing = false
 	v.isListed = result.Status == StatusOK
-	v.unreported, v.unreportedNotices = slices.Concat(result.Versions, v.fencedInstances), c.history.notices
+	v.unreported = slices.Concat(result.Versions, v.fencedInstances)
+	v.unreportedNotices, v.unreportedDiscards = c.history.notices, c.history.discardedInstances
 	if !v.isListed {
 		v.retry.recordFailure(c.now)
 	}
@@ -88,11 +95,10 @@ func (c *Cell) completeInventoryPart(isAccepted bool) {
 	v := &c.inventory
 	v.reportNumber = 0
 	if isAccepted && !v.isLastPart() {
-		v.unreported = v.unreported[min(len(v.unreported), maxInventoryPartLength):]
-		v.unreportedNotices = v.unreportedNotices[min(len(v.unreportedNotices), maxInventoryPartLength):]
+		v.unreported, v.unreportedNotices, v.unreportedDiscards = dropFirstPart(v.unreported), dropFirstPart(v.unreportedNotices), dropFirstPart(v.unreportedDiscards)
 		return
 	}
-	v.isListed, v.unreported, v.unreportedNotices = false, nil, nil
+	v.isListed, v.unreported, v.unreportedNotices, v.unreportedDiscards = false, nil, nil, nil
 	v.retry.recordFailure(c.now)
 }
 

@@ -1275,14 +1275,16 @@ type InventoryReport struct {
 	IsLast   bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// The limit that the cell senses, less the safety share, and without a start. An older agent sends none.
 	SensedLimit *LimitStep `protobuf:"bytes,3,opt,name=sensed_limit,json=sensedLimit,proto3" json:"sensed_limit,omitempty"`
-	// Up to 1,000 of the notices that the agent's process has received.
+	// Up to 1,000 of the notices that the cell keeps.
 	Notices []*TaskNotice `protobuf:"bytes,4,rep,name=notices,proto3" json:"notices,omitempty"`
-	// The cell's last record from before the restore, if the agent's process has one.
+	// The cell's last record from before the restore, if the agent has one.
 	PreviousRecord *Cell `protobuf:"bytes,5,opt,name=previous_record,json=previousRecord,proto3" json:"previous_record,omitempty"`
-	// The number of cells that the shard had before the restore, or 0 if the agent's process does not know it.
+	// The number of cells that the shard had before the restore, or 0 if the agent does not know it.
 	PreviousCellCount uint32 `protobuf:"varint,6,opt,name=previous_cell_count,json=previousCellCount,proto3" json:"previous_cell_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Up to 1,000 of the entries that Object.unsaved_logs had in the cell's last schedule from before the restore.
+	DiscardedInstances []*DiscardedInstance `protobuf:"bytes,7,rep,name=discarded_instances,json=discardedInstances,proto3" json:"discarded_instances,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InventoryReport) Reset() {
@@ -1357,6 +1359,74 @@ func (x *InventoryReport) GetPreviousCellCount() uint32 {
 	return 0
 }
 
+func (x *InventoryReport) GetDiscardedInstances() []*DiscardedInstance {
+	if x != nil {
+		return x.DiscardedInstances
+	}
+	return nil
+}
+
+// DiscardedInstance is an instance that the ledger has ended without acknowledging a result of it.
+type DiscardedInstance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardedInstance) Reset() {
+	*x = DiscardedInstance{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardedInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardedInstance) ProtoMessage() {}
+
+func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
+func (*DiscardedInstance) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DiscardedInstance) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+func (x *DiscardedInstance) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DiscardedInstance) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // TaskNotice is a committed cancellation or update. Neither leaves data on a disk, so some cells keep a notice for a restore.
 type TaskNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,7 +1443,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1455,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1468,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1449,7 +1519,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1531,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1544,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1531,7 +1601,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1613,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1626,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1582,15 +1652,17 @@ func (x *StoredExit) GetExitedAt() int64 {
 
 // ListedVersions is the value of a setting: the versions of one task that the inventories have listed, in ascending order.
 type ListedVersions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      []*ListedVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []*ListedVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The epochs of the task's DiscardedInstances.
+	DiscardedEpochs []uint64 `protobuf:"varint,2,rep,packed,name=discarded_epochs,json=discardedEpochs,proto3" json:"discarded_epochs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1674,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,12 +1687,19 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *ListedVersions) GetDiscardedEpochs() []uint64 {
+	if x != nil {
+		return x.DiscardedEpochs
 	}
 	return nil
 }
@@ -1639,7 +1718,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1730,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1743,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -1788,14 +1867,19 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCell\"\xc0\x02\n" +
+	"failedCell\"\x92\x03\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +
 	"\fsensed_limit\x18\x03 \x01(\v2\x17.umbra.ledger.LimitStepR\vsensedLimit\x122\n" +
 	"\anotices\x18\x04 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12;\n" +
 	"\x0fprevious_record\x18\x05 \x01(\v2\x12.umbra.ledger.CellR\x0epreviousRecord\x12.\n" +
-	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\"\x9f\x01\n" +
+	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\x12P\n" +
+	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\"Z\n" +
+	"\x11DiscardedInstance\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9f\x01\n" +
 	"\n" +
 	"TaskNotice\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
@@ -1816,9 +1900,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
-	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"I\n" +
+	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"t\n" +
 	"\x0eListedVersions\x127\n" +
-	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\"\xd2\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12)\n" +
+	"\x10discarded_epochs\x18\x02 \x03(\x04R\x0fdiscardedEpochs\"\xd2\x01\n" +
 	"\rListedVersion\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
@@ -1839,7 +1924,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -1858,22 +1943,23 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*CopyReport)(nil),           // 14: umbra.ledger.CopyReport
 	(*ReplicaFailureReport)(nil), // 15: umbra.ledger.ReplicaFailureReport
 	(*InventoryReport)(nil),      // 16: umbra.ledger.InventoryReport
-	(*TaskNotice)(nil),           // 17: umbra.ledger.TaskNotice
-	(*StoredVersion)(nil),        // 18: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 19: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 20: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 21: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 22: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 23: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 24: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 25: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 26: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 27: umbra.ledger.Cell
-	(*Amendment)(nil),            // 28: umbra.ledger.Amendment
-	(*Replica)(nil),              // 29: umbra.ledger.Replica
+	(*DiscardedInstance)(nil),    // 17: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 18: umbra.ledger.TaskNotice
+	(*StoredVersion)(nil),        // 19: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 20: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 21: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 22: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 23: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 24: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 25: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 26: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 27: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 28: umbra.ledger.Cell
+	(*Amendment)(nil),            // 29: umbra.ledger.Amendment
+	(*Replica)(nil),              // 30: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	22, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	23, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
@@ -1892,32 +1978,33 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 16: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 17: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 18: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	23, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
 	9,  // 20: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	24, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	25, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 22: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	23, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	24, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
 	9,  // 24: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	25, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	24, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	26, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	25, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 27: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 28: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	18, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	26, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	17, // 31: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	27, // 32: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	28, // 33: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	23, // 34: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	19, // 35: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	21, // 36: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	23, // 37: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	19, // 38: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	29, // 39: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	27, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	18, // 31: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	28, // 32: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	17, // 33: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	29, // 34: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	24, // 35: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 36: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	22, // 37: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	24, // 38: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 39: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	30, // 40: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1947,7 +2034,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

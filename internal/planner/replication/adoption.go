@@ -51,9 +51,12 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates) == final
 }
 
-// listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
+// listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds. It omits the results of discarded instances.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
 	for _, version := range listed.Versions {
+		if version.Exit != nil && slices.Contains(listed.DiscardedEpochs, version.Checkpoint.Content.Epoch) {
+			continue
+		}
 		version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {
 			return m.state.Cell(holder.Cell) == nil || !m.state.IsCurrent(holder)
 		})

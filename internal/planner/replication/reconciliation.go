@@ -82,6 +82,11 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 			return err
 		}
 	}
+	for _, instance := range inventory.DiscardedInstances {
+		if err := m.recordDiscardedInstance(now, instance); err != nil {
+			return err
+		}
+	}
 	for _, notice := range inventory.Notices {
 		if task := m.state.Task(notice.TaskId); task != nil && !m.state.MayAdoptData(task) {
 			if err := m.repeatCancellation(now, task, report); err != nil {
@@ -101,6 +106,21 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 		return nil
 	}
 	return m.adoptListedVersions(now, report)
+}
+
+// recordDiscardedInstance also takes an instance of a finished task, because a later inventory may show a requeue of it.
+func (m *Manager) recordDiscardedInstance(now int64, instance *ledgerpb.DiscardedInstance) error {
+	task, object := m.state.Task(instance.TaskId), m.state.Object(instance.TaskId)
+	key := makeListedVersionsKey(instance.TaskId)
+	listed := decodeListedVersions(m.state.Setting(key))
+	if cmp.Or(task.GetTenant(), object.GetTenant(), instance.Tenant) != instance.Tenant || task == nil && m.IsLostSequence(instance.TaskId) ||
+		instance.Epoch < object.GetContent().GetEpoch() || slices.Contains(listed.DiscardedEpochs, instance.Epoch) {
+		return nil
+	}
+	listed.DiscardedEpochs = append(listed.DiscardedEpochs, instance.Epoch)
+	transaction := m.committer.NewTransaction(now)
+	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, key, listed)}
+	return m.committer.Commit(transaction)
 }
 
 // IsVersionOf reports whether task, which may be nil, has stored version. The id alone does not
