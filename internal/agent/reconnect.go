@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -16,8 +17,9 @@ const (
 	assumedShardCells = 2000
 	// A server that times out just after another named it as the leader is slow, not gone.
 	// Each such timeout lengthens the next ones by timeoutStep.
-	timeoutStep      = 2500 * time.Millisecond
-	maxTimeoutGrowth = 5 * time.Second
+	timeoutStep = 2500 * time.Millisecond
+	// maxTimeoutGrowth leaves time for two servers that hang within the default cell timeout of 8 s.
+	maxTimeoutGrowth = 3 * time.Second
 	// timeoutSeriesGap is the time without a timeout that ends a series.
 	timeoutSeriesGap = 30 * time.Second
 )
@@ -41,6 +43,8 @@ type reconnector struct {
 	leader       string
 	isRedirected bool
 	failureCount int
+	// unreachableLeader is a server that another named, and that did not answer. The next server that answers relays the session to it.
+	unreachableLeader string
 	// timeoutGrowth holds for slowServer, until timeoutSeriesGap after timedOutAt.
 	slowServer    string
 	timeoutGrowth time.Duration
@@ -51,6 +55,7 @@ type reconnector struct {
 type attemptResult struct {
 	// wasConnected is true if a leader answered.
 	wasConnected bool
+	wasRelayed   bool
 	hasTimedOut  bool
 	redirect     string
 }
@@ -68,23 +73,55 @@ func (r *reconnector) getWindow() time.Duration {
 // drawTimeoutExtension returns the time to add to the timeouts of one attempt.
 func (r *reconnector) drawTimeoutExtension() time.Duration { return rand.N(r.getWindow() + 1) }
 
-// getTimeoutGrowth returns the further time that the present server gets for having been a slow leader.
-// Any other gets none, or a few silent servers would keep a cell from the leader until it is fenced.
+// getTimeoutGrowth returns the further time that the present server gets for having been a slow leader. It gets none
+// unless another has just named it, or a few silent servers would keep a cell from the leader until it is fenced.
 func (r *reconnector) getTimeoutGrowth() time.Duration {
-	if r.address != r.slowServer || time.Since(r.timedOutAt) > timeoutSeriesGap {
+	if !r.isRedirected {
+		return 0
+	}
+	return r.getServerGrowth(r.address)
+}
+
+func (r *reconnector) getServerGrowth(address string) time.Duration {
+	if address != r.slowServer || time.Since(r.timedOutAt) > timeoutSeriesGap {
 		return 0
 	}
 	return r.timeoutGrowth
 }
 
-// planAttempt sets the address of the next attempt, and returns the delay before it.
-func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
-	if last.hasTimedOut && !last.wasConnected && r.isRedirected {
-		r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
-		r.slowServer = r.address
+// getSessionGrowth is getTimeoutGrowth once the server has answered. It replaces the attempt to return to that server, and so is no longer.
+func (r *reconnector) getSessionGrowth(isRelayed bool) time.Duration {
+	if isRelayed {
+		return min(r.getServerGrowth(r.unreachableLeader), connectTimeout)
 	}
+	return min(r.getServerGrowth(r.address), connectTimeout)
+}
+
+// recordResult updates what is known about the server of the last attempt.
+func (r *reconnector) recordResult(last attemptResult) {
 	if last.wasConnected {
 		r.leader = r.address
+	}
+	switch {
+	case last.wasConnected && last.wasRelayed:
+	case last.wasConnected || last.wasRelayed || last.redirect != "":
+		r.unreachableLeader = ""
+	case r.isRedirected:
+		r.unreachableLeader = r.address
+		if last.hasTimedOut {
+			r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
+			r.slowServer = r.address
+		}
+	}
+	if r.unreachableLeader != "" || last.hasTimedOut && r.getServerGrowth(r.address) > 0 {
+		r.leader = ""
+	}
+}
+
+// planAttempt sets the address of the next attempt, and returns the delay before it.
+func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
+	r.recordResult(last)
+	if last.wasConnected {
 		r.failureCount, r.isRedirected = 0, false
 		if !last.hasTimedOut {
 			delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/2))
@@ -102,11 +139,16 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 		r.address = r.leader
 		return delay
 	}
-	r.serverIndex++
+	skipped := []string{r.unreachableLeader}
 	// A server whose redirect was not followed keeps its turn, since it may be the only one that knows the leader.
-	if r.chooseServer(r.serverIndex) == r.address && (last.redirect == "" || last.redirect == r.address) {
-		r.serverIndex++
+	if last.redirect == "" || last.redirect == r.address {
+		skipped = append(skipped, r.address)
 	}
-	r.address = r.chooseServer(r.serverIndex)
+	for range len(skipped) + 1 {
+		r.serverIndex++
+		if r.address = r.chooseServer(r.serverIndex); !slices.Contains(skipped, r.address) {
+			break
+		}
+	}
 	return delay
 }

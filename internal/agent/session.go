@@ -48,7 +48,9 @@ type session struct {
 	reconnector *reconnector
 	// isConnected is true once a leader has answered on the current stream.
 	isConnected bool
-	queued      wait.Signal
+	// isRelayed is true once the server of the current stream has said that it relays the session.
+	isRelayed bool
+	queued    wait.Signal
 	// sentAt is the time of the last request.
 	sentAt atomic.Int64
 
@@ -130,8 +132,9 @@ func (s *session) run() {
 	a := s.agent
 	for {
 		address := s.reconnector.address
+		s.isRelayed = false
 		redirect, err := s.runStream(address)
-		result := attemptResult{wasConnected: s.isConnected, redirect: redirect, hasTimedOut: errors.Is(err, errLeaderTimeout)}
+		result := attemptResult{wasConnected: s.isConnected, wasRelayed: s.isRelayed, redirect: redirect, hasTimedOut: errors.Is(err, errLeaderTimeout)}
 		if s.isConnected {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
@@ -183,6 +186,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if err != nil {
 			return "", errors.Join(context.Cause(ctx), err)
 		}
+		s.isRelayed = s.isRelayed || response.IsRelayed
 		if response.LedgerTime != 0 {
 			s.clock.limitOffset(response.LedgerTime - openedAt)
 			if !s.isConnected && !slices.Contains(s.agent.Credentials.Bundle().ServerAddresses, address) {
@@ -208,13 +212,13 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if s.agent.getTime()-s.sentAt.Load() >= heartbeatReplyInterval {
 			s.queued.Notify()
 		}
-		watchdog.Reset(leaderTimeout + extension + s.reconnector.getTimeoutGrowth())
+		watchdog.Reset(leaderTimeout + extension + s.reconnector.getSessionGrowth(s.isRelayed))
 	}
 }
 
 // sendRequests runs until the stream fails, which its receiver also observes.
 func (s *session) sendRequests(ctx context.Context, stream messageStream) {
-	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true, JoinsTasks: true}
+	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true, JoinsTasks: true, UnreachableAddress: s.reconnector.unreachableLeader}
 	for {
 		s.fillRequest(request)
 		if stream.SendMsg(request) != nil {

@@ -94,6 +94,8 @@ type caller struct {
 	method string
 	claims *auth.Claims
 	node   *pki.Identity
+	// relay is the server that relays the session of node, or nil.
+	relay *pki.Identity
 }
 
 type callerKey struct{}
@@ -125,6 +127,9 @@ func (s *Server) authorizeCall(ctx context.Context, method string) (*caller, err
 	if err := s.checkValidity(origin); err != nil {
 		return nil, err
 	}
+	if err := s.resolveDelegation(ctx, origin); err != nil {
+		return nil, err
+	}
 	if origin.role&allowed == 0 {
 		return nil, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", origin.describeRole(), method[1:])
 	}
@@ -150,6 +155,9 @@ func (s *Server) verifyBearer(header string) (*auth.Claims, error) {
 func (s *Server) checkValidity(origin *caller) error {
 	if origin.node != nil && s.loadView().IsRevoked(*origin.node) {
 		return status.Errorf(codes.Unauthenticated, "the certificate of %s is revoked", origin.node)
+	}
+	if origin.relay != nil {
+		return s.checkValidity(&caller{role: roleServer, node: origin.relay})
 	}
 	if claims := origin.claims; claims != nil {
 		if current := s.loadView(); isTokenRevoked(current, claims.ID, claims.KeyGeneration) || current.PredatesRestore(claims) {

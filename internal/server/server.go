@@ -214,6 +214,7 @@ func open(config Config) (*Server, error) {
 		ListReplicas:      s.listReplicas,
 		FindAddress:       func(name string) string { return s.loadView().FindServer(name).GetAddress() },
 		AuthorizeAgent:    s.authorizeAgent,
+		DelegateAgent:     delegateAgent,
 		OpenScheduledTask: s.openScheduledTask,
 		PaceCall:          func() { s.gateway.PaceCall() },
 		Metrics:           s.metrics.registry,

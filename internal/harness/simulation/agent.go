@@ -34,6 +34,8 @@ type agent struct {
 	jobs      map[uint64]*job
 	cancelled map[*core.Operation]bool
 	session   *session
+	// unreachableLeader is the target of a redirect that did not answer, or nil.
+	unreachableLeader *server
 }
 
 func startAgent(c *cell) *agent {
@@ -47,7 +49,7 @@ func startAgent(c *cell) *agent {
 		config.Exits = append(config.Exits, proto.CloneOf(c.disk.exits[id]))
 	}
 	a.core, a.Process = core.NewCell(config, a), w.StartProcess(a.advance)
-	a.Run(func() { a.openSession(nil) })
+	a.Run(func() { a.openSession(nil, nil) })
 	a.Repeat(agentpb.HeartbeatInterval, a.maintainSession)
 	a.Repeat(programInterval, a.runPrograms)
 	return a
@@ -76,22 +78,26 @@ func (a *agent) advance() {
 
 // session is an agent's stream to one server.
 type session struct {
-	send          func(*agentpb.SessionRequest)
-	close         func()
-	lastMessageAt time.Duration
+	server *server
+	// unansweredTarget is server, if a redirect named it and it has not answered.
+	unansweredTarget *server
+	send             func(*agentpb.SessionRequest)
+	close            func()
+	lastMessageAt    time.Duration
 	// clockOffset comes from the least delayed response.
 	clockOffset int64
 }
 
-// openSession connects to target, or to a random server if it is nil.
-func (a *agent) openSession(target *server) {
+// openSession connects to target, or to a random server if it is nil. relay is nil for a direct connection.
+func (a *agent) openSession(target, relay *server) {
 	w, c := a.fleet, a.cell
+	s := &session{lastMessageAt: w.Now(), unansweredTarget: target}
 	if target == nil {
 		target = world.DrawOne(w.World, w.servers...)
 	}
+	s.server = target
 	w.Logf("%s: connects to %s", c.name, target.name)
-	s := &session{lastMessageAt: w.Now()}
-	s.send, s.close = w.connectSession(c, target, func(response *agentpb.SessionResponse) {
+	s.send, s.close = w.connectSessionThrough(relay, c, target, func(response *agentpb.SessionResponse) {
 		a.Run(func() {
 			if a.session == s {
 				a.handleResponse(response)
@@ -118,8 +124,21 @@ func (a *agent) maintainSession() {
 		a.session.send(&agentpb.SessionRequest{})
 		return
 	}
+	if a.session != nil && a.session.unansweredTarget != nil {
+		a.unreachableLeader = a.session.unansweredTarget
+	}
 	a.closeSession()
-	a.openSession(nil)
+	a.openSession(nil, nil)
+}
+
+func (a *agent) followRedirect(sender, leader *server) {
+	var relay *server
+	if leader == a.unreachableLeader {
+		relay = sender
+		a.fleet.counters["sessions relayed"]++
+	}
+	a.unreachableLeader = nil
+	a.openSession(leader, relay)
 }
 
 func (a *agent) handleResponse(response *agentpb.SessionResponse) {
@@ -127,13 +146,14 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 		a.core.Relinquish()
 	}
 	if response.Redirect != nil || len(response.Refusals) > 0 {
+		sender := a.session.server
 		a.closeSession()
 		if leader := response.Redirect.GetAddress(); leader != "" {
-			a.openSession(a.fleet.findServer(leader))
+			a.followRedirect(sender, a.fleet.findServer(leader))
 		}
 		return
 	}
-	a.session.lastMessageAt = a.fleet.Now()
+	a.session.lastMessageAt, a.session.unansweredTarget = a.fleet.Now(), nil
 	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
 	a.core.SetClockOffset(a.session.clockOffset)
 	for _, update := range response.Updates {

@@ -68,7 +68,7 @@ func (c *cell) startDuplicateAgent(diskID uint64) (stop func()) {
 			return
 		}
 		var send func(*agentpb.SessionRequest)
-		send, closeStream = w.connectSession(c, leader.server, func(response *agentpb.SessionResponse) {
+		send, closeStream = w.connectSessionThrough(nil, c, leader.server, func(response *agentpb.SessionResponse) {
 			w.counters["duplicate agents refused"] += len(response.Refusals)
 		})
 		send(&agentpb.SessionRequest{Shard: uint32(c.shard.id), Registrations: []*ledgerpb.Registration{{Cell: c.name, Platform: c.platform, Agent: record}}})

@@ -1,15 +1,13 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
-func TestLeaderThatNoCellReachesGivesWay(t *testing.T) {
+func TestCellsReachACutOffLeaderThroughAnotherServer(t *testing.T) {
 	runFleetScript(t, func(f scriptedFleet) {
 		leader := f.findLeader(0).server.name
 		for _, cell := range f.fleet.cells {
@@ -18,10 +16,8 @@ func TestLeaderThatNoCellReachesGivesWay(t *testing.T) {
 		}
 		f.runFor(30 * time.Second)
 
-		var err error
 		if record := f.getVictimRecord(); !ledger.IsSchedulable(record) {
-			err = fmt.Errorf("seed %d: liveness = %s, although the cell reaches a majority of the servers", f.seed, record.Liveness)
+			t.Errorf("seed %d: liveness = %s, although the cell reaches a majority of the servers", f.seed, record.Liveness)
 		}
-		require.ExpectedFailure(t, "leader-cut-off-from-cells", err)
 	})
 }

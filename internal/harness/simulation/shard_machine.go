@@ -195,9 +195,25 @@ func (s *sessionSink) Close() {
 	s.Send(&agentpb.SessionResponse{Redirect: redirect})
 }
 
-// connectSession opens a stream from a cell to the process that target has now.
-func (w *fleetWorkload) connectSession(c *cell, target *server, deliver func(*agentpb.SessionResponse)) (send func(*agentpb.SessionRequest), closeStream func()) {
-	upstream, downstream := w.network.Connect(c.name, target.name)
+// connectSessionThrough opens a stream from a cell to target, whose messages the server relay copies unless it is nil.
+func (w *fleetWorkload) connectSessionThrough(relay *server, c *cell, target *server, deliver func(*agentpb.SessionResponse)) (send func(*agentpb.SessionRequest), closeStream func()) {
+	if relay == nil {
+		return w.connectSession(c.name, c, target, deliver)
+	}
+	upstream, downstream := w.network.Connect(c.name, relay.name)
+	process := relay.process
+	sendToTarget, closeTarget := w.connectSession(relay.name, c, target, func(response *agentpb.SessionResponse) {
+		process.Run(func() { downstream.Send(func() { deliver(response) }) })
+	})
+	send = func(request *agentpb.SessionRequest) {
+		upstream.Send(func() { process.Run(func() { sendToTarget(request) }) })
+	}
+	return send, func() { upstream.Send(func() { process.Run(closeTarget) }) }
+}
+
+// connectSession opens a stream of a cell, from the host source to the process that target has now.
+func (w *fleetWorkload) connectSession(source string, c *cell, target *server, deliver func(*agentpb.SessionResponse)) (send func(*agentpb.SessionRequest), closeStream func()) {
+	upstream, downstream := w.network.Connect(source, target.name)
 	sink, process := &sessionSink{stream: downstream, deliver: deliver}, target.process
 	if !process.IsAlive() {
 		sink.stream.Send(func() { deliver(&agentpb.SessionResponse{Redirect: &agentpb.Redirect{}}) })

@@ -75,8 +75,14 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 	if err := s.checkShard(shardID); err != nil {
 		return err
 	}
-	if replica := s.router.Replica(shardID); replica != nil {
+	replica := s.router.Replica(shardID)
+	if replica != nil {
 		s.waitForElection(stream.Context(), replica)
+	}
+	if target := s.findRelayTarget(stream.Context(), first); target != "" {
+		return s.relaySession(stream, first, target)
+	}
+	if replica != nil {
 		schedules := scheduleStream{SessionStream: stream, openTask: s.router.config.OpenScheduledTask}
 		if first.CachesSpecs {
 			schedules.specs = &agentpb.SpecCache{}
@@ -118,8 +124,16 @@ func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32
 	return nil
 }
 
-// findRedirectAddress returns the address of the leader. A server that is no replica, and knows no leader, names a replica.
+// findRedirectAddress returns the address of findRedirectTarget, or "".
 func (s *agentService) findRedirectAddress(ctx context.Context, shardID uint32) string {
+	if target := s.findRedirectTarget(ctx, shardID); target != "" {
+		return s.router.config.FindAddress(target)
+	}
+	return ""
+}
+
+// findRedirectTarget returns the name of the leader, or "". A server that is no replica, and knows no leader, names a replica.
+func (s *agentService) findRedirectTarget(ctx context.Context, shardID uint32) string {
 	config := s.router.config
 	var target string
 	if replica := s.router.Replica(shardID); replica != nil {
@@ -130,8 +144,5 @@ func (s *agentService) findRedirectAddress(ctx context.Context, shardID uint32) 
 		_, _ = s.router.Query(ctx, shardID, &shardpb.Query{}) // Its success or failure updates the route.
 		target = cmp.Or(s.router.FindLeader(shardID), replicas[rand.IntN(len(replicas))])
 	}
-	if target == "" {
-		return ""
-	}
-	return config.FindAddress(target)
+	return target
 }

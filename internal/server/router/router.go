@@ -32,6 +32,8 @@ type Config struct {
 	// returns the shard that owns the platform. For LocatePlatforms, cell is
 	// empty and any agent passes. Its error is a gRPC status.
 	AuthorizeAgent func(ctx context.Context, cell, platform string) (shardID uint32, err error)
+	// DelegateAgent returns the context of a call to another server on behalf of the peer of ctx. Without it, no session is relayed.
+	DelegateAgent func(ctx context.Context) context.Context
 	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.
 	OpenScheduledTask func(*ledgerpb.Task) (*ledgerpb.Task, error)
 	// PaceCall, if set, runs before each call that another server has forwarded. It alone may block, which holds that server back.
