@@ -38,11 +38,7 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 		TaskCall: &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: callID},
 		Kind:     &ledgerpb.Command_CancelTasks{CancelTasks: &ledgerpb.CancelTasksCommand{CallId: callID, Cancellation: cancellation}},
 	}
-	if cancellation.Group != "" {
-		if err := s.cancelGroupDuringOutage(ctx, command); err != nil {
-			return nil, err
-		}
-	}
+	s.cancelDuringOutage(ctx, command)
 	isComplete, err := s.exchangeCompletion(ctx, tenant, ledgerpb.Refusal_REFUSAL_NONE)
 	if err != nil {
 		return nil, err
@@ -54,21 +50,25 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	key := ledger.MakeCancellationKey(tenant, callID)
 	needsIntent := !isComplete && current.ShardCount > 1 && current.HasVersion3()
 	if needsIntent {
-		if err := s.putCancellationIntent(ctx, key, command); err != nil {
+		if err := s.putCancellationIntent(ctx, 0, command); err != nil {
 			return nil, err
 		}
 	}
 	results := make([]ledgerpb.Cancellation, current.ShardCount)
 	err = shardclient.ForEachShard(uint32(len(results)), func(shard uint32) error {
+		shardCommand := command
+		if needsIntent && shard == 0 {
+			shardCommand = omitAudit(command)
+		}
 		if !isComplete {
-			if _, err := s.shards.Execute(ctx, shard, command); err != nil {
+			if _, err := s.shards.Execute(ctx, shard, shardCommand); err != nil {
 				return err
 			}
 		}
 		return s.awaitCancellation(ctx, shard, key, &results[shard])
 	})
 	if err == nil && needsIntent {
-		err = s.deleteCancellationIntent(ctx, cancellationIntentPrefix+key)
+		err = s.deleteCancellationIntent(ctx, 0, command)
 	}
 	if err == nil {
 		_, err = s.exchangeCompletion(ctx, tenant, completedOutcome)
@@ -83,24 +83,6 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	}
 	response.StartedAt = convert.ToTimestamp(startedAt)
 	return response, nil
-}
-
-// cancelGroupDuringOutage commits command on the other shards if shard 0 does not answer.
-// A group is on one shard, so its cancellation is atomic without an intent.
-func (s *taskService) cancelGroupDuringOutage(ctx context.Context, command *ledgerpb.Command) error {
-	if s.loadView().ShardCount == 1 {
-		return nil
-	}
-	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	current, err := s.readView(readCtx)
-	if err == nil {
-		return nil
-	}
-	return shardclient.ForEachShard(current.ShardCount-1, func(index uint32) error {
-		_, err := s.shards.Execute(ctx, index+1, command)
-		return err
-	})
 }
 
 // completedOutcome is the recorded outcome of a call that every shard has finished.
