@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/tidwall/btree"
 
@@ -139,7 +138,6 @@ func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 			waiterCount++
 		}
 	}
-	toMicrojoules := func(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
 	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}
 	refused := p.getRecentShortfall(name)
 	return held, &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work), LiveTasks: refused.taskCount, StorageBytes: refused.storageBytes}

@@ -241,7 +241,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_SetPolicy:
 		return p.setPolicy(now, kind.SetPolicy, command.ReadSequence)
 	case *ledgerpb.Command_SetQuota:
-		return p.setQuota(now, kind.SetQuota, command.ReadSequence)
+		return p.changeQuota(now, command)
 	case *ledgerpb.Command_PutSettings:
 		return p.putSettings(now, kind.PutSettings)
 	case *ledgerpb.Command_Register:

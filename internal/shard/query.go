@@ -97,6 +97,10 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	case *shardpb.Query_Account:
 		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
 		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)
+		result.Reclaimable = c.planner.MeasureReclaimableQuota(kind.Account)
+		if query.IncludeCriticalClaims {
+			result.CriticalClaims = c.planner.ListCriticalClaims(result.Time, kind.Account)
+		}
 		return kind.Account == ""
 	default:
 		return false

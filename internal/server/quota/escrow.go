@@ -4,7 +4,7 @@
 // shares sum to the total, which a setting of shard 0 holds. The leader of shard
 // 0 moves unused share to the shards where tasks wait. It lowers shares first,
 // reads again what each shard holds, and only then raises the others, so a
-// failure between the steps leaves quota unused, never exceeded.
+// failure between the steps leaves quota unused, never exceeded. Only for a critical task does it also move share that tasks hold.
 //
 // The default quota is divided evenly, without a record. A tenant that an even
 // share holds back gets an empty total, and so shares of its own, until it is idle.
@@ -62,6 +62,9 @@ type Account struct {
 	Share         *ledgerpb.Quota
 	Held, waiting *ledgerpb.Quota
 	Usage         *storepb.Usage
+	// These are the fields of shardpb.QueryResult.
+	reclaimable    *ledgerpb.Quota
+	criticalClaims []*ledgerpb.Quota
 	// sequence is the shard's at the read.
 	sequence uint64
 }
@@ -89,13 +92,17 @@ func (e *Escrow) ListTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error)
 
 // ReadAccounts returns the tenant's account on each shard.
 func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uint32) ([]Account, error) {
+	return e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}}, shardCount)
+}
+
+func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shardCount uint32) ([]Account, error) {
 	accounts := make([]Account, shardCount)
 	return accounts, shardclient.ForEachShard(shardCount, func(shard uint32) error {
-		result, err := e.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}})
+		result, err := e.Shards.Query(ctx, shard, query)
 		if err != nil {
 			return err
 		}
-		read := Account{Share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, sequence: result.Sequence}
+		read := Account{Share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, reclaimable: result.Reclaimable, criticalClaims: result.CriticalClaims, sequence: result.Sequence}
 		if len(result.Quotas) > 0 {
 			read.Share = result.Quotas[0]
 		}
@@ -110,7 +117,7 @@ func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uin
 // readEscrow reads the tenant's accounts, and then its own quota. In that order,
 // a share that is derived from the quota replaces none that was derived from a later one.
 func (e *Escrow) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
-	accounts, err = e.ReadAccounts(ctx, tenant, shardCount)
+	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeCriticalClaims: true}, shardCount)
 	if err == nil {
 		own, err = e.ReadTotalQuota(ctx, tenant)
 	}
@@ -141,13 +148,18 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		shares := computeShares(total, accounts, isRaising)
+		_, mustYield := grantCriticalClaims(total, accounts)
 		if err := shardclient.ForEachShard(shardCount, func(shard uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
 			shares[shard].Weight, shares[shard].Total = own.Weight, own
-			if proto.Equal(shares[shard], stored[shard]) {
+			reclaimsQuota := mustYield[shard] && !isRaising
+			if proto.Equal(shares[shard], stored[shard]) && !reclaimsQuota {
 				return nil
 			}
-			return e.setShare(ctx, shard, accounts[shard], shares[shard])
+			command := newShareCommand(accounts[shard].sequence, shares[shard])
+			command.ReclaimsQuota = reclaimsQuota
+			_, err := e.Shards.Execute(ctx, shard, command)
+			return err
 		}); err != nil {
 			return false, err
 		}

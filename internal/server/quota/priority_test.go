@@ -1,11 +1,9 @@
 package quota
 
 import (
-	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
@@ -33,7 +31,7 @@ func measureAccount(t *testing.T, total *ledgerpb.Quota, sharePower, taskPower i
 	if held.RunningPower+waiting.RunningPower != taskPower {
 		t.Fatalf("held = %v and waiting = %v, expected running_power=%d in total", held, waiting, taskPower)
 	}
-	return Account{Share: share, Held: held, waiting: waiting}
+	return Account{Share: share, Held: held, waiting: waiting, reclaimable: shard.MeasureReclaimableQuota(total.Tenant), criticalClaims: shard.ListCriticalClaims(now, total.Tenant)}
 }
 
 func TestCriticalTaskGetsQuotaFromAnotherShard(t *testing.T) {
@@ -42,9 +40,25 @@ func TestCriticalTaskGetsQuotaFromAnotherShard(t *testing.T) {
 		measureAccount(t, total, 1e6, 1e6, umbrav1.Priority_PRIORITY_BATCH),
 		measureAccount(t, total, 1, 800e3, umbrav1.Priority_PRIORITY_CRITICAL),
 	}
-	var violation error
 	if power := computeShares(total, accounts, false)[0].RunningPower; power > 200e3 {
-		violation = fmt.Errorf("the shard of the batch task keeps running_power=%d, expected at most 200000", power)
+		t.Errorf("the shard of the batch task keeps running_power=%d, expected at most 200000", power)
 	}
-	require.ExpectedFailure(t, "critical-quota-across-shards", violation)
+	accounts[0].Share.RunningPower = 200e3
+	if power := computeShares(total, accounts, true)[1].RunningPower; power > 1 {
+		t.Errorf("the shard of the critical task gets running_power=%d before the batch task has yielded", power)
+	}
+}
+
+func TestOnlyACriticalTaskThatCanRunTakesQuotaFromALowerPriority(t *testing.T) {
+	const batch, standard, critical = umbrav1.Priority_PRIORITY_BATCH, umbrav1.Priority_PRIORITY_STANDARD, umbrav1.Priority_PRIORITY_CRITICAL
+	total := &ledgerpb.Quota{Tenant: "tenant", RunningPower: 1e6}
+	for name, accounts := range map[string][]Account{
+		"standard waiter":       {measureAccount(t, total, 1e6, 1e6, batch), measureAccount(t, total, 1, 800e3, standard)},
+		"critical holder":       {measureAccount(t, total, 1e6, 1e6, critical), measureAccount(t, total, 1, 800e3, critical)},
+		"too little to reclaim": {measureAccount(t, total, 500e3, 500e3, batch), measureAccount(t, total, 500e3, 500e3, critical), measureAccount(t, total, 1, 800e3, critical)},
+	} {
+		if share := computeShares(total, accounts, false)[0]; share.RunningPower != accounts[0].Held.RunningPower {
+			t.Errorf("%s: share = %v, expected the held %v", name, share, accounts[0].Held)
+		}
+	}
 }

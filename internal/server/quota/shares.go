@@ -56,16 +56,17 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 	for shard := range shares {
 		shares[shard] = &ledgerpb.Quota{Tenant: total.Tenant, Weight: total.Weight, Total: total}
 	}
+	granted, _ := grantCriticalClaims(total, accounts)
 	for index, limit := range listDimensions(total) {
 		if *limit == 0 {
 			continue
 		}
-		var present, held, waiting, sizes []int64
-		for _, account := range accounts {
+		var present, held, kept, waiting, sizes []int64
+		for shard, account := range accounts {
 			present, held = append(present, *listDimensions(account.Share)[index]), append(held, *listDimensions(account.Held)[index])
-			waiting = append(waiting, *listDimensions(account.waiting)[index])
+			kept, waiting = append(kept, *listDimensions(granted[shard].Held)[index]), append(waiting, *listDimensions(granted[shard].waiting)[index])
 			// A task needs power and energy at once, so both go to the shards in one order.
-			sizes = append(sizes, account.waiting.RunningPower)
+			sizes = append(sizes, granted[shard].waiting.RunningPower)
 		}
 		if limit != &total.ReservedWork {
 			sizes = waiting
@@ -74,7 +75,7 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		for shard := range accounts {
 			unclaimed = max(0, unclaimed-max(present[shard], held[shard]))
 		}
-		for shard, target := range divideAmount(*limit, held, waiting, sizes) {
+		for shard, target := range divideAmount(*limit, kept, waiting, sizes) {
 			share := min(target, cmp.Or(present[shard], target))
 			if isRaising {
 				claimed := max(present[shard], held[shard])

@@ -1,0 +1,113 @@
+package planner
+
+import (
+	"math"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A critical task takes quota from its tenant's tasks on other shards through the servers. Its shard lists
+// it as a claim, and the servers lower the others' shares with Command.reclaims_quota before they raise its own.
+
+// maxCriticalClaims bounds the placements that ListCriticalClaims tries.
+const maxCriticalClaims = 32
+
+func toMicrojoules(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
+
+// MeasureReclaimableQuota returns the power and the work that one reclaimQuota can take from the tenant's tasks.
+func (p *Planner) MeasureReclaimableQuota(name string) *ledgerpb.Quota {
+	var power, work, holderCount int64
+	if holders := p.getTenant(name).quotaHolders; holders != nil {
+		holders.Scan(func(holder quotaHolder) bool {
+			power, work, holderCount = power+holder.power, work+holder.work, holderCount+1
+			return holderCount < maxQuotaVictims
+		})
+	}
+	return &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work)}
+}
+
+// listCriticalQuotaWaiters returns the first critical tasks of owner that wait for quota, and may take it from other tasks.
+func (p *Planner) listCriticalQuotaWaiters(now int64, owner *tenant) (waiters []*waiter) {
+	if owner.overQuotaCounts[umbrav1.Priority_PRIORITY_CRITICAL] == 0 {
+		return nil
+	}
+	for entry, count := owner.demoted.list.first, 0; entry != nil && count < maxMeasuredWaiters && len(waiters) < maxCriticalClaims; entry, count = entry.next, count+1 {
+		task := p.state.Task(entry.waiter.id)
+		if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+			break
+		}
+		if entry.waiter.tier == tierOverQuota && !entry.waiter.isAboveQuota && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !ledger.IsOverrunning(task) {
+			waiters = append(waiters, entry.waiter)
+		}
+	}
+	return waiters
+}
+
+// ListCriticalClaims returns the power and the work of the tenant's first critical tasks that wait for quota, and have a placement otherwise.
+func (p *Planner) ListCriticalClaims(now int64, name string) (claims []*ledgerpb.Quota) {
+	now, owner := max(now, p.state.Time()), p.getTenant(name)
+	for _, w := range p.listCriticalQuotaWaiters(now, owner) {
+		if task := p.state.Task(w.id); p.lacksOnlyQuota(now, lifecycle.CopyTask(task), owner) {
+			claims = append(claims, &ledgerpb.Quota{RunningPower: task.Spec.Power, ReservedWork: toMicrojoules(computeQuotaWork(task))})
+		}
+	}
+	return claims
+}
+
+// lacksOnlyQuota reports whether task, a record that is not committed, would get a reservation without a quota. Otherwise its victims would yield for nothing.
+func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
+	defer func(limits quota) { owner.limits = limits }(owner.limits)
+	owner.limits.runningPower, owner.limits.reservedWork = 0, 0
+	if ledger.IsStarted(task) {
+		_, isContinued := p.continueTask(now, task, p.choosePreemptionLevel(now, task))
+		return isContinued
+	}
+	return p.nominateTask(now, task, owner).cell != nil
+}
+
+// changeQuota runs a command with set_quota. Critical tasks then try at once, since a larger share may let them take the rest on this shard.
+func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Result {
+	share := command.GetSetQuota()
+	result := p.setQuota(now, share, command.ReadSequence)
+	if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
+		return result
+	}
+	if command.ReclaimsQuota {
+		p.reclaimQuota(now, share.Tenant)
+	}
+	for _, w := range p.listCriticalQuotaWaiters(now, p.getTenant(share.Tenant)) {
+		p.setRetry(w, now)
+	}
+	return result
+}
+
+// reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within its share of power and energy.
+func (p *Planner) reclaimQuota(now int64, name string) {
+	owner := p.getTenant(name)
+	if owner.quotaHolders == nil {
+		return
+	}
+	limits, power, work := owner.limits, owner.reserved.Power, owner.reservedWork
+	var victims []*ledgerpb.Task
+	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
+		const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
+		var cause lifecycle.Cause
+		switch {
+		case limits.runningPower > 0 && power > limits.runningPower:
+			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, limits.runningPower)
+		case limits.reservedWork > 0 && work > limits.reservedWork/1000:
+			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, toMicrojoules(work), limits.reservedWork)
+		default:
+			return false
+		}
+		victims = append(victims, p.releaseQuota(now, p.state.Task(holder.id), cause))
+		power, work = power-holder.power, work-holder.work
+		return len(victims) < maxQuotaVictims
+	})
+	if len(victims) > 0 {
+		_ = p.committer.CommitTasks(now, victims...)
+	}
+}

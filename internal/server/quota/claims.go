@@ -1,0 +1,68 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// listClaimedDimensions returns the fields of quota that a critical task takes from other tasks.
+func listClaimedDimensions(quota *ledgerpb.Quota) [2]*int64 {
+	return [...]*int64{&quota.RunningPower, &quota.ReservedWork}
+}
+
+// grantCriticalClaims returns a copy of accounts that holds each claim that fits in total beside what cannot be reclaimed. It lowers
+// the held amounts to total, first on the shards with a claim, and reports for each shard whether its tasks must yield.
+func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account, mustYield []bool) {
+	accounts = slices.Clone(accounts)
+	limits, mustYield := listClaimedDimensions(total), make([]bool, len(accounts))
+	var held, reclaimable [2]int64
+	for shard := range accounts {
+		account := &accounts[shard]
+		// A leader of an earlier release reports nothing as reclaimable.
+		account.Held, account.waiting, account.reclaimable = proto.CloneOf(account.Held), proto.CloneOf(account.waiting), cmp.Or(account.reclaimable, &ledgerpb.Quota{})
+		for index := range limits {
+			held[index] = min(held[index]+min(*listClaimedDimensions(account.Held)[index], maxAmount), maxAmount)
+			reclaimable[index] = min(reclaimable[index]+min(*listClaimedDimensions(account.reclaimable)[index], maxAmount), maxAmount)
+		}
+	}
+	exceedsTotal := func(claim *ledgerpb.Quota, index int) bool {
+		return *limits[index] != 0 && *listClaimedDimensions(claim)[index] > *limits[index]-(held[index]-reclaimable[index])
+	}
+	var claimants, others []int
+	for shard, account := range accounts {
+		hasClaim := false
+		for _, claim := range account.criticalClaims {
+			if exceedsTotal(claim, 0) || exceedsTotal(claim, 1) {
+				continue
+			}
+			hasClaim = true
+			AddAmounts(account.Held, claim)
+			for index, amount := range listClaimedDimensions(claim) {
+				waiting := listClaimedDimensions(account.waiting)[index]
+				held[index], *waiting = min(held[index]+*amount, maxAmount), max(0, *waiting-*amount)
+			}
+		}
+		if hasClaim {
+			claimants = append(claimants, shard)
+		} else {
+			others = append(others, shard)
+		}
+	}
+	// Without a claim, a total that was lowered revokes nothing.
+	if len(claimants) == 0 {
+		return accounts, mustYield
+	}
+	for _, shard := range slices.Concat(claimants, others) {
+		for index, limit := range limits {
+			if excess := min(held[index]-*limit, *listClaimedDimensions(accounts[shard].reclaimable)[index]); *limit != 0 && excess > 0 {
+				*listClaimedDimensions(accounts[shard].Held)[index] -= excess
+				held[index], mustYield[shard] = held[index]-excess, true
+			}
+		}
+	}
+	return accounts, mustYield
+}
