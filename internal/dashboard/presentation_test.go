@@ -33,7 +33,8 @@ var stubResponses = map[string]string{
 	"ExplainTask": `{"task": ` + runningTask + `, "outlook": {"outcome": "OUTCOME_ACCEPTED", "window": {"end": "2100-01-01T13:00:00Z"},
 		"reason": {"code": "REASON_CODE_CELL_UNREACHABLE", "message": "its cell does not answer"}}}`,
 	"ListDecisions": `{"decisions": [{"version": 1, "outcome": "OUTCOME_NEEDS_APPROVAL", "decidedAt": "2100-01-01T11:00:00Z"},
-		{"version": 2, "outcome": "OUTCOME_REJECTED", "decidedAt": "2100-01-01T11:10:00Z"}, {"version": 3, "outcome": "OUTCOME_NEEDS_APPROVAL", "decidedAt": "2100-01-01T11:20:00Z"}]}`,
+		{"version": 2, "outcome": "OUTCOME_REJECTED", "decidedAt": "2100-01-01T11:10:00Z"}, {"version": 3, "outcome": "OUTCOME_NEEDS_APPROVAL", "decidedAt": "2100-01-01T11:20:00Z"},
+		{"version": 4, "outcome": "OUTCOME_REJECTED", "decidedAt": "2100-01-01T11:30:00Z", "verdict": {"approver": "second", "decidedAt": "2100-01-01T11:30:00Z"}}]}`,
 	"fleet.json": `{"columns": ["name", "platform", "state", "powerLimitWatts", "ratedPowerWatts"], "rows": [["p0-c0", "p0", 1, 1300, 2000]]}`,
 }
 
@@ -83,6 +84,9 @@ func TestPagePresentsResponsesTruly(t *testing.T) {
 	})
 	if strings.Index(details, "Denied by first") < strings.Index(details, "version 2") {
 		t.Errorf("the denial is listed as newer than its rejection in %q", details)
+	}
+	if index := strings.Index(details, "Denied by second"); index < strings.Index(details, "version 4") || index > strings.Index(details, "version 3") {
+		t.Errorf("the second denial is not listed between its request and its rejection in %q", details)
 	}
 
 	openRoute("view=approvals", "#lists", "Approval queue")

@@ -379,5 +379,6 @@ func (p *Planner) approveTask(now int64, command *ledgerpb.ApproveCommand) *ledg
 	} else {
 		lifecycle.RejectTask(now, task, lifecycle.GetCause(old).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED))
 	}
+	task.Decision.Verdict = task.Verdict
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
 }

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"errors"
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -24,10 +22,11 @@ func TestRequeuedTaskNamesEachOfItsApprovers(t *testing.T) {
 	require.Value(c.tenant.Tasks.RequeueTask(ctx, &umbrav1.RequeueTaskRequest{RequestId: "task"}))
 	denyTask("second-approver")
 
-	var violation error
-	decisions := require.Value(c.tenant.Tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{RequestId: "task"}))
-	if !strings.Contains(fmt.Sprint(c.getTask("task"), decisions), "first-approver") {
-		violation = errors.New("neither the task nor its decisions name the first approver")
+	var approvers []string
+	for _, decision := range require.Value(c.tenant.Tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{RequestId: "task"})).Decisions {
+		approvers = append(approvers, decision.Verdict.GetApprover())
 	}
-	require.ExpectedFailure(t, "only-last-verdict", violation)
+	if expected := []string{"", "first-approver", "", "second-approver"}; !slices.Equal(approvers, expected) {
+		t.Errorf("approvers of the decisions = %q, expected %q", approvers, expected)
+	}
 }

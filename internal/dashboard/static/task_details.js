@@ -62,9 +62,14 @@ function listProfileSteps(segments) {
 }
 
 function createHistory(task, decisions) {
-  const items = decisions.map(createDecisionItem);
+  // A leader of an earlier release records a verdict only in the task.
   const isAnswered = ({ outcome, decidedAt }) => outcome === "OUTCOME_NEEDS_APPROVAL" && Date.parse(decidedAt) <= Date.parse(task.verdict.decidedAt);
-  if (task.verdict) items.splice(decisions.findLastIndex(isAnswered) + 1, 0, createElement("li", {}, describeVerdict(task)));
+  const isUnlisted = task.verdict && !decisions.some(({ verdict }) => verdict?.decidedAt === task.verdict.decidedAt);
+  const unlistedIndex = isUnlisted ? decisions.findLastIndex(isAnswered) + 1 : -1;
+  const items = decisions.flatMap((decision, index) => {
+    const verdictText = describeVerdict(index === unlistedIndex ? task : decision);
+    return [...(verdictText ? [createElement("li", {}, verdictText)] : []), createDecisionItem(decision)];
+  });
   return createElement("ol", { class: "history" }, items.reverse());
 }
 

@@ -68,6 +68,7 @@ func (b *decisionBlock) convertDecision(decision *ledgerpb.Decision) *umbrav1.De
 	}
 	b.decision = umbrav1.Decision{
 		Version: decision.Version, Outcome: decision.Outcome, DecidedAt: b.convertTime(decision.DecidedAt), Cell: decision.Cell, Reason: &b.reason,
+		Verdict: convertVerdict(decision.Verdict),
 	}
 	converted := &b.decision
 	if decision.WindowStart != 0 || decision.WindowEnd != 0 {
@@ -155,4 +156,11 @@ func formatQuantity(resource umbrav1.Resource, quantity int64) string {
 
 func formatTime(unixMilliseconds int64) string {
 	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+}
+
+func convertVerdict(verdict *ledgerpb.Verdict) *umbrav1.Verdict {
+	if verdict == nil {
+		return nil
+	}
+	return &umbrav1.Verdict{Approved: verdict.Approved, Approver: verdict.Approver, DecidedAt: ToTimestamp(verdict.DecidedAt)}
 }

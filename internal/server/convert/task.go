@@ -73,9 +73,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		TransferredBytes:   task.TransferredBytes + task.Usage.GetInputBytes(),
 		CpuTime:            toDuration(task.Usage.GetCpuTime()),
 		PeakMemoryBytes:    task.Usage.GetPeakMemoryBytes(),
-	}
-	if verdict := task.Verdict; verdict != nil {
-		converted.Verdict = &umbrav1.Verdict{Approved: verdict.Approved, Approver: verdict.Approver, DecidedAt: ToTimestamp(verdict.DecidedAt)}
+		Verdict:            convertVerdict(task.Verdict),
 	}
 	if ledger.IsStarted(task) || task.Recovery != nil {
 		block.convertRecovery(task, now)
