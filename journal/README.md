@@ -127,6 +127,9 @@ These describe the commits that they name.
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
+| Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
+| Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
+| Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
 
 ## Bugs
 
@@ -148,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
+| A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
@@ -161,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A delayed cancellation or denial undid a requeue | [bug-delayed-call-undoes-requeue](bug-delayed-call-undoes-requeue.md) |
 | Reading finished dependencies stopped a shard | [bug-dependency-lookup-stalls-shard](bug-dependency-lookup-stalls-shard.md) |
 | /dev/shm was /tmp | [bug-dev-shm-is-tmp](bug-dev-shm-is-tmp.md) |
+| A slow O_DIRECT write left torn data in every later checkpoint | [bug-direct-write-tears-checkpoints](bug-direct-write-tears-checkpoints.md) |
 | Another publisher locked a cell's hardware out | [bug-displaced-publisher](bug-displaced-publisher.md) |
 | Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
@@ -219,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
+| A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
 | A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |

@@ -116,7 +116,7 @@ The observed excess was 50 millicores, which is the launch's 200 ms in a window 
   deadline, and one that declared the mode waits. [Process mode](../docs/process-mode.md) says so. `completion` and its dependent checks still fail on such a job, and are unchanged.
   In the last full run, one of the three hung jobs had met no backward step: its host's clock went forward by an hour, 1 s after its launch. That cause is not established, and the docs do not cover it.
 - **Finding 8.** A job in process mode ran through a full disk, and failed 52 s later. Its restart was free, but it failed again on another cell within 4 s, and was charged its only attempt.
-  Presumably a worker had died of the full disk, and every later checkpoint held that state. Its log has no message to confirm this.
+  Presumably a worker had died of the full disk, and every later checkpoint held that state. Its log has no message to confirm this. [No fix keeps the other promises](open-issues-moves.md#a-full-disk-damages-a-jobs-state).
 - **Finding 12.** The longer timeout now applies only to the server that was slow. It remains when that same leader hangs again within 30 s, together with a second server:
   2 of 16 such rounds fenced a healthy cell, and 15 jobs lost their instance. The first cell noticed after 3.8 s, and was fenced after 9.1 s. In a model around the agent's reconnector, the longest
   reconnection fell from 13.1 s to 5.6 s if another server had been slow, but only to 10.6 s if the same one had; the cell timeout is 8 s. [Guarantees](../docs/guarantees.md) states this limit.

@@ -16,8 +16,8 @@ Releasing the reservation at the end was rejected, since every task would then s
 
 **Cost.** One more transaction for each program. Its memory stays reserved, even against a critical task, until its result is replicated.
 
-**What remains.** The planner may decide before the report reaches it, which takes a round trip, or as long as the cell is disconnected. If the agent crashes
-before the result is in its store, the job resumes from its checkpoint: the workspace is not synced, and syncing it first would only shorten that window.
+**What remains.** The planner may decide before the report reaches it, which takes a round trip, or as long as the cell is disconnected. A crash
+before the result is in the store has [its own entry](bug-crash-while-storing-result.md).
 
 **Tests.** `TestPauseOrSignalAfterTheEndLeavesTheExitAsItIs`, those in `agent/core/job_end_test.go`, `TestShutdownSavesTheExitOfAJobWhoseOutputsAreBeingCopied`,
 `TestJobThatHasEndedKeepsItsInstanceUntilItsExitIsReported`, `TestJobThatHasEndedIsNeitherMovedNorRejected`, and `checkResult` in the simulation.

@@ -17,7 +17,7 @@ later rejected; its state, output and logs were deleted although no disk had fai
 **Cost.** A move of the first kind runs at the rate of the slower of two receivers, and a pinned job crosses its backplane twice, as in 0.1.0. A large state is copied once more after its evacuation.
 
 **Still open.** A large state has one healthy copy until the evacuation has ended and the fetches are done. The full chain would close that window, but with it ten minutes of warning saved a third of a cell's
-jobs ([state first](state-first.md)). That trades a loss that takes two failures for one that takes only the announced failure.
+jobs ([state first](state-first.md)). That trades a loss that takes two failures for one that takes only the announced failure. A [later attempt](open-issues-moves.md) confirmed that.
 
 **Tests.** `planner.TestMoveFromDegradedCellSurvivesLossOfSourceAndTarget`, `TestHandoffPointIsAcknowledgedOnceItHasItsCopies` and
 `TestDegradedCellKeepsLogsOfTaskCancelledBeforeItsHandoffIsAcknowledged`. `TestMoveOfLargeStateSurvivesImmediateLossOfSourceAndTarget` is expected to fail.

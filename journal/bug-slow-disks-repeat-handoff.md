@@ -17,6 +17,7 @@ pre-copies, and discarded two handoffs that were verified moments later.
 
 **Cost.** Behind a stalled receiver, a job whose capture took over 0.17 s stays paused for more than 0.5 s. The figures of pauses were not measured again.
 
-**Still open.** If only the receivers' disks are slow, the source cannot tell them from stalled ones, and repeats the handoff twice.
+**Slow receivers.** That rule missed the case in which only the receivers' disks are slow. A handoff may now also take twice as long as the instance's last replication, up to 5 s. With 0.7 s for each sync of the receivers, a move
+took 3.9 s instead of 5.3 s, and two versions fewer, in two runs each. The cost is a pause of up to 5 s behind a receiver that stalls after a slow round. An instance that has replicated nothing yet, and needs no pre-copy, still repeats one handoff.
 
-**Tests.** `core.TestMoveBetweenSlowDisksRepeatsNoRound`. `TestJobOnSlowDiskResumesWhileItsReceiverStalls` and `TestPrecopyIsRepeatedForReceiverFarSlowerThanSourceDisk` bound the rule.
+**Tests.** `core.TestMoveBetweenSlowDisksRepeatsNoRound` and `TestHandoffIsKeptIfOnlyTheReceiversDisksAreSlow`. `TestJobResumesOnceHandoffTakesTwiceAsLongAsLastReplication`, `TestJobOnSlowDiskResumesWhileItsReceiverStalls` and `TestPrecopyIsRepeatedForReceiverFarSlowerThanSourceDisk` bound the rule.

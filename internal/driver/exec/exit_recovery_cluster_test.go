@@ -2,6 +2,7 @@ package exec_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -70,10 +71,17 @@ func TestAgentIsKilledBeforeResultIsStored(t *testing.T) {
 		t.Run(test.requestID, func(t *testing.T) {
 			job := jobTest{t, cluster}
 			job.killAgentBeforeResultIsStored(test.requestID, test.editWorkspace)
-			job.waitForState(test.requestID, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			task := job.waitForState(test.requestID, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 			directory := job.downloadOutputs(test.requestID)
 			for name, expected := range map[string]string{"committed": "same\n", "staged": test.expected, "declared": test.expected} {
 				job.requireFile(filepath.Join(directory, name), []byte(expected))
+			}
+			if test.requestID == "rebooted" {
+				var violation error
+				if task.Epoch > 1 {
+					violation = fmt.Errorf("the job ran again, with epoch=%d", task.Epoch)
+				}
+				require.ExpectedFailure(t, "power-loss-while-storing-result", violation)
 			}
 		})
 	}

@@ -1,0 +1,47 @@
+# Known issues of copies and moves that stay open
+
+Each fix that was tried or considered breaks a stronger promise.
+
+## A large handoff has one healthy copy
+
+`large-handoff-has-one-copy`. The attempt gave every move the full chain. The evaluator played six warnings on two platforms at true sizes, with seeds 301 and 302.
+
+| Chain | Jobs that lose nothing | Mean minutes lost |
+| --- | --- | --- |
+| The target alone | 100%, 100% | 0.3, 0.0 |
+| Full | 52%, 51% | 29.7, 27.6 |
+
+It was not kept. The target usually needs a delta, and a further holder the whole state. Until that has crossed the backplanes, two healthy cells cannot have it, whatever the ledger says. A later transfer of the epoch
+only leaves the work on the cell that is expected to die. No acknowledged checkpoint or committed output depends on the single copy.
+
+## A silent platform costs a deadline
+
+`silent-platform-costs-deadline`. A job's call returns only with an acknowledgement, that needs a copy on a second platform, and no job runs past its deadline. While the only other platform is silent, a job that calls cannot finish unless one of the three yields.
+No code was tried.
+
+- Acknowledging on one platform replaces a checkpoint that survives a platform with one that does not, at every link outage. A shorter `--platform-timeout` already offers that choice.
+- Answering the call early tells the job that its state is safe when it is not.
+- Running past the deadline does not meet it either.
+
+The rejection is explicit, and the task keeps its last checkpoint for a requeue.
+
+## Reception exceeds the heat limit by under 1 W
+
+`reception-exceeds-heat`. Two attempts ran on real processes, with two cases.
+
+| Build | A job that reserves all of its cell's heat makes one call | A degraded cell has a heat limit below its safety share |
+| --- | --- | --- |
+| Unchanged | Succeeds | Its job moves at once |
+| The port has no floor | Unfinished after 25 s | No move within 40 s |
+| Jobs leave 0.999 W | Unfinished after 25 s | Its job moves, and the floor still exceeds the limit |
+
+Neither was kept. The planner could withhold 1 W from every cell, which would repair the first case and refuse tasks that fit the published limit. The second has no fix: a sender must receive requests and receipts, and any byte exceeds a limit of zero.
+The choice there is between a fraction of a watt and the state on the cell.
+
+## A full disk damages a job's state
+
+`full-disk-damages-state`, finding 8 of the [audit](audit-after-0.1.0.md). A program meets a full disk, goes on, and fails later. A checkpoint in between holds the damage, so the free restart fails too, on a healthy cell, and is charged. No code was tried.
+
+- Carrying the suspicion in the checkpoint gives more restarts from the same state, with the same end.
+- Returning to an earlier state discards an acknowledged checkpoint, and perhaps committed outputs.
+- Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile.
