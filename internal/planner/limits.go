@@ -76,6 +76,7 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		telemetry := withDefaultRatings(publication, record.Telemetry)
 		if p.committer.HasVersion3() {
 			telemetry = addExtraSafety(telemetry, record.Telemetry)
+			telemetry = addLowestPastStep(now, telemetry, publication.Forecast)
 			telemetry = addTenures(now, telemetry, record.Telemetry)
 			telemetry = addContradictedForecast(now, telemetry, publication.Forecast, record)
 		}

@@ -1,11 +1,6 @@
 package planner
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/kobalt-orbital/umbra/internal/base/require"
-)
+import "testing"
 
 func TestForecastCutThatIsPublishedDuringAClockErrorSurvivesTheCorrection(t *testing.T) {
 	s := newTestShard(t, 1, 1)
@@ -15,9 +10,7 @@ func TestForecastCutThatIsPublishedDuringAClockErrorSurvivesTheCorrection(t *tes
 
 	record := rewindCell(s.now, trueTime, s.state.Cell("p0-c0").Record)
 
-	var violation error
 	if limit := findLimit(record.Limits, cut.Start); limit.Power > cut.Power {
-		violation = fmt.Errorf("the limit at the cut is %d mW, expected at most %d", limit.Power, cut.Power)
+		t.Errorf("the limit at the cut is %d mW, expected at most %d", limit.Power, cut.Power)
 	}
-	require.ExpectedFailure(t, "clock-error-drops-forecast", violation)
 }
