@@ -143,6 +143,7 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Go(a.lease.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
+	a.goroutines.Go(a.runHistorySaver)
 	if a.AwaitEngine != nil {
 		a.goroutines.Go(a.registerLateEngine)
 	}
@@ -153,9 +154,6 @@ func Run(ctx context.Context, config Config) error {
 		c.close()
 	}
 	a.goroutines.Wait()
-	if err := a.saveHistory(); err != nil {
-		a.Logger.Warn("history not saved", "error", err)
-	}
 	for _, c := range a.cells {
 		err = errors.Join(err, c.removeWorkspaces())
 	}

@@ -25,7 +25,7 @@ const (
 //
 //	disk.json                  the format version, and the disk's identity
 //	exits.log                  the exits that the ledger may not show yet
-//	history-v1                 after a clean exit, what a restore would ask of the cells
+//	history-v1                 what a restore would ask of the cells
 //	cells/CELL/probe           written and removed by a probe of the disk
 //	cells/CELL/scrubbed        the id of the object that the scrub read last
 //	cells/CELL/store/OBJECT/   the chunk store

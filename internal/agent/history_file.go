@@ -2,34 +2,65 @@ package agent
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// historyFileName exists from a clean exit to the next start. It has a length-delimited Report with each cell's core.Cell.ExportHistory.
-const historyFileName = "history-v1"
+const (
+	// historyFileName has a length-delimited Report with each cell's core.Cell.ExportHistory.
+	historyFileName     = "history-v1"
+	historySaveInterval = 10 * time.Second
+)
 
-// saveHistory lets the next process answer a restore, which may need a restart to change the servers' addresses.
-func (a *agent) saveHistory() error {
+// runHistorySaver lets a later process answer a restore. It saves once more at the exit.
+func (a *agent) runHistorySaver() {
+	var savedDigest [sha256.Size]byte
+	var lastErr error
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(a.ctx, historySaveInterval)
+		err := a.saveHistory(&savedDigest)
+		if err != nil && lastErr == nil {
+			a.Logger.Warn("history not saved", "error", err)
+		}
+		lastErr = err
+	}
+}
+
+// saveHistory writes the file unless its content has savedDigest, which it updates.
+func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	var content bytes.Buffer
 	for _, c := range a.cells {
 		c.mutex.Lock()
-		_, err := protodelim.MarshalTo(&content, &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: c.core.ExportHistory()}})
+		if c.session != nil {
+			c.core.RecordShardCellCount(c.session.shardCellCount.Load())
+		}
+		history := c.core.ExportHistory()
 		c.mutex.Unlock()
-		if err != nil {
+		if _, err := protodelim.MarshalTo(&content, &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: history}}); err != nil {
 			return err
 		}
 	}
-	return durable.WriteFile(filepath.Join(a.DataDirectory, historyFileName), content.Bytes(), 0o600)
+	digest := sha256.Sum256(content.Bytes())
+	if digest == *savedDigest {
+		return nil
+	}
+	err := durable.WriteFile(filepath.Join(a.DataDirectory, historyFileName), content.Bytes(), 0o600)
+	if err == nil {
+		*savedDigest = digest
+	}
+	return err
 }
 
-// loadHistory reads and removes the file of saveHistory, if there is one. It precedes the cells' sessions.
+// loadHistory reads the file of saveHistory, if there is one. It precedes the cells' sessions.
 func (a *agent) loadHistory() error {
 	path := filepath.Join(a.DataDirectory, historyFileName)
 	content, err := os.ReadFile(path)
@@ -45,5 +76,5 @@ func (a *agent) loadHistory() error {
 			c.mutex.Unlock()
 		}
 	}
-	return errors.Join(err, os.Remove(path))
+	return err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-func TestHistoryOutlastsACleanRestart(t *testing.T) {
+func TestHistoryOutlastsARestart(t *testing.T) {
 	dataDirectory := t.TempDir()
 	newProcess := func() *agent {
 		c := &cell{name: "p0-c0", core: core.NewCell(core.Config{}, nil)}
@@ -23,7 +23,7 @@ func TestHistoryOutlastsACleanRestart(t *testing.T) {
 	first, second := newProcess(), newProcess()
 	first.cells[0].core.ImportHistory(expected)
 
-	require.NoError(t, first.saveHistory())
+	require.NoError(t, first.saveHistory(new([32]byte)))
 	require.NoError(t, second.loadHistory())
 
 	if actual := second.cells[0].core.ExportHistory(); !proto.Equal(actual, expected) {

@@ -53,6 +53,8 @@ type session struct {
 	queued    wait.Signal
 	// sentAt is the time of the last request.
 	sentAt atomic.Int64
+	// shardCellCount is that of the last response.
+	shardCellCount atomic.Uint32
 
 	mutex   sync.Mutex
 	reports []*agentpb.NumberedReport
@@ -139,7 +141,7 @@ func (s *session) run() {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
 				c.applyInput(func(now int64) {
-					c.core.RecordShardCellCount(uint32(s.reconnector.shardCellCount))
+					c.core.RecordShardCellCount(s.shardCellCount.Load())
 					c.core.EndSession(now)
 				})
 			}
@@ -189,6 +191,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		s.isRelayed = s.isRelayed || response.IsRelayed
 		if response.LedgerTime != 0 {
 			s.clock.limitOffset(response.LedgerTime - openedAt)
+			s.shardCellCount.Store(response.ShardCellCount)
 			if !s.isConnected && !slices.Contains(s.agent.Credentials.Bundle().ServerAddresses, address) {
 				s.agent.renewalDue.Notify()
 			}
