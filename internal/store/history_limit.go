@@ -42,9 +42,23 @@ func (h *historyLimiter) recordQuota(quota *ledgerpb.Quota) {
 	h.liveTaskLimits[quota.Tenant] = cmp.Or(quota.Total, quota).LiveTasks
 }
 
+func estimateHistoryBytes(task *ledgerpb.Task, encodedBytes int) int {
+	return encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
+}
+
+// removeHistory undoes addHistory for a finished task that is requeued.
+func removeHistory(usage *storepb.Usage, task *ledgerpb.Task) {
+	for _, period := range slices.Backward(usage.History) {
+		if period.Start <= task.FinishedAt+task.FinishDelay {
+			period.Bytes = max(0, period.Bytes-int64(estimateHistoryBytes(task, task.SizeVT())))
+			return
+		}
+	}
+}
+
 // addHistory counts a task or a pointer that has just finished.
 func addHistory(usage *storepb.Usage, task *ledgerpb.Task, encodedBytes int, now, retention int64) {
-	byteCount := encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
+	byteCount := estimateHistoryBytes(task, encodedBytes)
 	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
 		addPointer(usage, int64(byteCount), max(now, task.Spec.GetDeadline()), now-retention)
 		return

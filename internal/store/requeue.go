@@ -13,14 +13,20 @@ import (
 // A requeued task becomes live again under its id, although tableExpiry already lists its rows.
 // Those lists are not edited. Its row in tableRequeues has the time from which a list is valid for it.
 
-// reopenTask undoes the end of finished, a record without its spec.
-func (w *writer) reopenTask(finished *ledgerpb.Task) {
+// reopenTask undoes the end of transaction.RequeuedTask.
+func (w *writer) reopenTask(transaction *ledgerpb.Transaction) {
+	finished := transaction.RequeuedTask
 	for _, table := range finishedTables {
 		w.rows.delete(makeNumberKey(table, finished.Id))
 	}
 	// A release that did not replicate expiry may have deleted the task on this replica alone.
 	w.addRequestKey(finished)
-	w.usage.countTask(finished, -1)
+	usage := w.usage.countTask(finished, -1)
+	for _, task := range transaction.Tasks {
+		if task.Id == finished.Id {
+			removeHistory(usage, ledger.ReplaceSpec(finished, task.Spec))
+		}
+	}
 	w.expiry.postponeTask(&w.rows, finished.Id, math.MaxInt64)
 }
 

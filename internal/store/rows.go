@@ -20,7 +20,7 @@ func (w *writer) addCommit(commit Commit) {
 		}
 		transaction, encodedTasks := change.Transaction, change.ScanTasks()
 		if transaction.RequeuedTask != nil {
-			w.reopenTask(transaction.RequeuedTask)
+			w.reopenTask(transaction)
 		}
 		for index, task := range transaction.Tasks {
 			w.addTask(getPredecessor(change, index), task, encodedTasks.ScanNext(), transaction.Time)
