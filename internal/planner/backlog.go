@@ -331,6 +331,10 @@ func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	case ledger.SumWork(task.Reservation, now, Never) < lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, cell.Cell):
 		// A job that starts too late to finish in its window holds its memory beyond it.
 		shortfall, _ := cell.Timeline.FindShortfall(timeline.Grant{Start: lifecycle.GetReservationEnd(task), End: Never, Load: ledger.GetInstanceFootprint(task.Spec)})
+		if !shortfall.IsFound() {
+			// The ledger admits the longer occupation afresh, and another instance may have extended into the window.
+			shortfall, _ = cell.Timeline.FindConflict(timeline.Grant{Start: max(now, task.Reservation[0].Start), End: lifecycle.GetReservationEnd(task), Load: ledger.GetInstanceFootprint(task.Spec)})
+		}
 		cause, isBlocked = lifecycle.ToCause(shortfall)
 	}
 	if isBlocked {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -58,7 +59,33 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if cause, isShort := p.findTimeShortfall(task, cell, &demand); isShort {
 		return cause
 	}
+	if len(task.Reservation) > 0 || ledger.IsStarted(task) {
+		return shortfall
+	}
+	if p.findDrainEnd(cell.Cell, start) != start {
+		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}
+	}
+	if p.fleet.isHeldFromTask(now, task, cell) {
+		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0)
+	}
+	// A predicted fall lowers the limits, and staging or throttling lengthens the occupation.
+	free = budget.MinimumFree(start, spec.Deadline).Min(findFreeBelowCeiling(budget, &demand))
+	if cause, isShort := lifecycle.ToCause(getLoad(spec).Plus(footprint).FindShortfall(free.Minus(demand.Headroom))); isShort {
+		return cause
+	}
 	return shortfall
+}
+
+// findFreeBelowCeiling returns the load that is free below demand.Ceiling throughout the part of the demand's interval that has one.
+func findFreeBelowCeiling(budget *timeline.Timeline, demand *timeline.Demand) timeline.Load {
+	free, ceiling := budget.At(demand.Start).Free(), demand.Ceiling
+	for _, step := range budget.Steps(max(demand.Start, ceiling.Start)) {
+		if ceiling.Start == 0 || max(step.Start, ceiling.Start) >= demand.End {
+			break
+		}
+		free.Power, free.Heat = min(free.Power, ceiling.Power-step.Reserved.Power), min(free.Heat, ceiling.Heat-step.Reserved.Heat)
+	}
+	return free
 }
 
 // findTimeShortfall returns why demand would not end in time even at full power, if it would not.

@@ -27,6 +27,11 @@ func isSlowed(task *ledgerpb.Task) bool {
 
 func computeMinRun(spec *ledgerpb.Spec) int64 { return min(minRun, spec.Duration/minRunDivisor) }
 
+// computeWork returns the work of the job's full power over duration, or maxWork if that is less.
+func computeWork(spec *ledgerpb.Spec, duration int64) int64 {
+	return min(maxWork, timeline.MulDiv(spec.Power, duration, 1))
+}
+
 // newDemand returns the demand of remainingWork of the task, for a new instance.
 // The margins of a task with work to lose take at most half of its slack.
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
@@ -41,7 +46,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	}
 	padding += min(p.margins.getExtraPadding(spec), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
-		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*padding,
+		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-lifecycle.RejectionMargin), End: spec.Deadline - margin,
 		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
@@ -101,7 +106,7 @@ func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry)
 func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.Demand, cell *cellEntry) {
 	if ledger.NeedsObject(task.Spec) {
 		stagingTime := p.replicas.EstimateStagingTime(task, cell.Cell)
-		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
+		demand.Work += computeWork(task.Spec, min(stagingTime, max(0, task.Spec.Deadline-now)))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
 	demand.Footprint = p.computeFootprint(task, cell)

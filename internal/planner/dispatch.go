@@ -11,6 +11,7 @@ import (
 // visitCells visits the cells that have changed, and those whose free load has changed with time.
 func (p *Planner) visitCells(now int64) {
 	fleet := &p.fleet
+	p.enqueuePinnedWaiters()
 	fleet.markDueCells(now)
 	fleet.rankCells(now)
 	visitedCount := 0

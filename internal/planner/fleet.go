@@ -28,6 +28,8 @@ type fleet struct {
 	cells     hashindex.Names[cellEntry]
 	all       *pool
 	platforms map[string]*pool
+	// addedPlatforms lists the new platforms whose queues may lack waiters that name them.
+	addedPlatforms []string
 	// unranked and changed list the cells with isUnranked and isChanged.
 	unranked, changed []*cellEntry
 	visits            visitHeap
@@ -127,6 +129,9 @@ func (f *fleet) getOrAddPlatform(name string) *pool {
 	if platform == nil {
 		platform = &pool{byFreeLoad: loadIndex{level: platformLevel}, pinnedPower: f.pinnedPowers[name]}
 		f.platforms[name] = platform
+		if platform.pinnedPower > 0 {
+			f.addedPlatforms = append(f.addedPlatforms, name)
+		}
 	}
 	return platform
 }

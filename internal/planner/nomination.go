@@ -171,7 +171,13 @@ func (s *search) nominateBest() nomination {
 func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
 	victims := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
 	c.removeIncoming()
-	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)}
+	start := max(c.now, task.Spec.EarliestStart)
+	cause := findShortfall(&c.budget, start, task)
+	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && c.incoming[0].Start > max(start, c.now+lifecycle.StartLead) {
+		// The task waits for a footprint, or for what its victims still hold.
+		cause = c.planner.findBlockingCause(c.now, task, c.cell, false)
+	}
+	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause}
 }
 
 // nominateWait proposes that the search's task waits until start.

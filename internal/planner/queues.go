@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -196,6 +197,26 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 	f.addToPlans(w)
 	f.queuedWatts += w.request.Power
 	f.countStandardDemand(w, w.request)
+}
+
+// enqueuePinnedWaiters adds the waiters that name a new platform to its queues.
+func (p *Planner) enqueuePinnedWaiters() {
+	added := p.fleet.addedPlatforms
+	if len(added) == 0 {
+		return
+	}
+	p.fleet.addedPlatforms = nil
+	isAdded := func(name string) bool { return slices.Contains(added, name) }
+	for _, id := range slices.Sorted(maps.Keys(p.backlog.waiters)) {
+		w := p.backlog.waiters[id]
+		if w.tier >= tierOverQuota || len(w.entries) > 0 && w.entries[0].pool == p.fleet.all {
+			continue
+		}
+		if spec := p.state.Task(id).Spec; slices.ContainsFunc(spec.Platforms, isAdded) {
+			p.fleet.dequeueWaiter(w)
+			p.fleet.enqueueWaiter(w, spec)
+		}
+	}
 }
 
 func (f *fleet) dequeueWaiter(w *waiter) {

@@ -1,0 +1,16 @@
+# Leads on the planner
+
+An independent test of the planner, and reviews of its fixes, left these suspicions. Each fix has a test that failed without it.
+
+| Lead | Outcome | Test |
+| --- | --- | --- |
+| The ledger refuses the start of a window for memory | It did in 12 of 2,000 random runs. A late start makes the occupation indefinite, so the ledger checks the whole window again; the planner checked only what follows it. It now checks both, and plans the task again. | `TestLateWindowIsPlannedAgainIfAnInstanceHasExtendedIntoIt` |
+| A deferral has the reason `WITHIN_BUDGET` | 94 did in 90 random runs, and none does now. The reason ignored a victim's memory, a maintenance drain, a predicted fall, load that is held for standard work, and an occupation that staging lengthens. | `TestDeferralUntilAnEvictionNamesTheMemory`, `TestDeferralForAMaintenanceDrainNamesTheCell` |
+| Power times staging time overflows at 1 GW | It did, and the submission was refused. The product saturates. | `TestWorkOfALongStagingTimeDoesNotOverflow` |
+| A waiter is not in the queues of a platform that is added later | It was not, and started only at its retry. The next tick now adds it, which scans the waiters once. | `TestFirstCellOfAPlatformTakesTheTasksThatWaitForIt` |
+| Each requeue counts again toward the history limit | It did. A requeue now subtracts the task from the period of its end. | `store.TestRequeuedTaskCountsOnceAsHistory` |
+| A returned cell has 0 W, a decision erases an eviction, an overrunning job does not resume before one, `needed_by` is stale | All four repeated, and have their own entries. | |
+| An updated deadline leaves a count in the margins; a cordon does not abort a move to its cell | The code already handles both. | |
+| A cut commits before the report of a job's end, and rejects the task | Read, not reproduced, and unchanged. The leader cannot tell an ended job from a running one until the report arrives, and must decide before the deadline without waiting for a cell. | |
+
+The size of `ListDecisions` after a commit loop was not measured, because that loop is fixed.
