@@ -226,6 +226,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
 | A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
+| Leads on the planner | [leads-plans](leads-plans.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
