@@ -12,7 +12,6 @@ import (
 
 // The records of a task may omit a large spec, which then has a row in tableSpecs.
 // That row has the last spec. Each amendment has a further row with the values that it replaced, which the earlier records get.
-// Without such a row, as in a store of an earlier release, a record gets the last values.
 const (
 	// InlineFormatVersion is the version of a batch, and of a store, in which every task has its spec.
 	// A store keeps it until it gets a batch of FormatVersion, so that release 0.1.0 can install its snapshots.
@@ -99,6 +98,9 @@ func (s *Store) undoLaterAmendments(task *ledgerpb.Task) error {
 		return nil
 	}
 	return s.scanRows(makeNumberKey(tableSpecs, task.Id), makeNumberKey(tableSpecs, task.Id, task.Revision+1), func(key, value []byte) (bool, error) {
+		if len(value) == 0 {
+			return false, fmt.Errorf("the spec of revision %d of task %d was discarded before the upgrade: %w", task.Revision, task.Id, ErrCursorExpired)
+		}
 		replaced := &ledgerpb.Amendment{}
 		err := s.decodeRecord(key, value, replaced)
 		ledger.ApplyAmendment(task.Spec, replaced)

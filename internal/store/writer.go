@@ -225,6 +225,9 @@ func (s *Store) resetWriter() error {
 	if err := s.recoverUnflushedTasks(w); err != nil {
 		return err
 	}
+	if err := s.migrateAmendments(w); err != nil {
+		return err
+	}
 	s.writer = w
 	s.mutex.Lock()
 	s.pending, s.pendingCount = nil, 0
@@ -291,6 +294,7 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 	w.expiry.addRows(&w.rows, w.progress.Sequence)
 	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	w.usage.addRows(&w.rows)
+	w.progress.AmendmentSequence = w.progress.Sequence
 	w.rows.putRecord(makeNumberKey(tableProgress), w.progress)
 	if err := w.rows.moveTo(batch); err != nil {
 		return err

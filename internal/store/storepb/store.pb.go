@@ -104,8 +104,10 @@ type Progress struct {
 	FeedSegmentBytes int64    `protobuf:"varint,8,opt,name=feed_segment_bytes,json=feedSegmentBytes,proto3" json:"feed_segment_bytes,omitempty"`
 	// A task with a greater id is in the change feed only.
 	FlushedTaskId uint64 `protobuf:"varint,9,opt,name=flushed_task_id,json=flushedTaskId,proto3" json:"flushed_task_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every amendment of a large spec up to this sequence has its row. Earlier releases do not advance it.
+	AmendmentSequence uint64 `protobuf:"varint,10,opt,name=amendment_sequence,json=amendmentSequence,proto3" json:"amendment_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -197,6 +199,13 @@ func (x *Progress) GetFeedSegmentBytes() int64 {
 func (x *Progress) GetFlushedTaskId() uint64 {
 	if x != nil {
 		return x.FlushedTaskId
+	}
+	return 0
+}
+
+func (x *Progress) GetAmendmentSequence() uint64 {
+	if x != nil {
+		return x.AmendmentSequence
 	}
 	return 0
 }
@@ -588,7 +597,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12=\n" +
-	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xac\x02\n" +
+	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xdb\x02\n" +
 	"\bProgress\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -599,7 +608,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
 	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
 	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
-	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xe7\x03\n" +
+	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\x12-\n" +
+	"\x12amendment_sequence\x18\n" +
+	" \x01(\x04R\x11amendmentSequence\"\xe7\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
