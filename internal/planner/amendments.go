@@ -143,7 +143,7 @@ func isWindowInTime(task *ledgerpb.Task) bool {
 func restateDecision(now int64, task *ledgerpb.Task) {
 	decision := proto.CloneOf(task.Decision)
 	decision.Version++
-	decision.DecidedAt = now
+	decision.DecidedAt, decision.Verdict = now, nil
 	if ledger.IsAccepting(decision.Outcome) {
 		setCause(decision, taskUpdated)
 	}

@@ -148,6 +148,7 @@ func restoreTask(state *ledger.State, lost lostPeriod, old *ledgerpb.Task) *ledg
 func RaiseTaskCounters(backupTime, now int64, task *ledgerpb.Task) {
 	lost := lostPeriod{backupTime, now}
 	task.Decision = proto.CloneOf(task.Decision)
+	task.Decision.Verdict = nil
 	task.Epoch, task.Revision = lost.raiseCounter(task.Epoch, 1), lost.raiseCounter(task.Revision, 1)
 	version := task.Decision.Version
 	task.Decision.Version = lost.raiseCounter(version, ledger.DecisionVersionStride) + min(ledger.CountDecisions(version), ledger.DecisionVersionStride-1)
