@@ -74,7 +74,7 @@ func TestTimeOfALateCutHardlyDependsOnTheForecast(t *testing.T) {
 	}
 }
 
-func TestMemoryOfTaskInputsIsProportionalToTheQuota(t *testing.T) {
+func TestMemoryOfSpecsIsProportionalToTheQuota(t *testing.T) {
 	measureHeap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -82,19 +82,24 @@ func TestMemoryOfTaskInputsIsProportionalToTheQuota(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	s := newTestShard(t, 1, 1)
-	s.submit("a", 10, hour, 24*hour, dependingOn())
-	inputs := make([]*pb.Input, 10_000)
-	for index := range inputs {
-		inputs[index] = &pb.Input{Task: "a", Path: fmt.Sprint(index)}
-	}
-	startBytes := measureHeap()
+	for name, addEntry := range map[string]func(spec *pb.Spec, text string){
+		"inputs":       func(spec *pb.Spec, text string) { spec.Inputs = append(spec.Inputs, &pb.Input{Task: "a", Path: text}) },
+		"dependencies": func(spec *pb.Spec, _ string) { spec.Pipeline.DependsOn = append(spec.Pipeline.DependsOn, "a") },
+		"map entries":  func(spec *pb.Spec, text string) { spec.Labels[text] = "" },
+	} {
+		s := newTestShard(t, 1, 1)
+		s.submit("a", 10, hour, 24*hour, dependingOn())
+		startBytes := measureHeap()
 
-	s.submitMany("consumer", 60, 10, second, 24*hour, dependingOn(), func(spec *pb.Spec) { spec.Inputs = inputs })
+		s.submitMany("consumer", 60, 10, second, 24*hour, dependingOn(), func(spec *pb.Spec) {
+			spec.Labels = map[string]string{}
+			for index := range 10_000 {
+				addEntry(spec, fmt.Sprint(index))
+			}
+		})
 
-	var err error
-	if byteCount := (measureHeap() - startBytes) / s.planner.getTenant("default").countQuotaTasks(); byteCount > 4096 {
-		err = fmt.Errorf("each task of the quota takes %d bytes, expected at most 4096", byteCount)
+		if byteCount := (measureHeap() - startBytes) / s.planner.getTenant("default").countQuotaTasks(); byteCount > 4096 {
+			t.Errorf("with many %s, each task of the quota takes %d bytes, expected at most 4096", name, byteCount)
+		}
 	}
-	require.ExpectedFailure(t, "task-inputs-memory", err)
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// A task counts against the limit on live tasks once more for each specBytesPerTask of its spec, which bounds a tenant's memory.
-const specBytesPerTask = 1024
-
 // class is the precedence that a task has now: its priority, unless a share is exceeded.
 type class int
 
@@ -55,7 +52,7 @@ type tenant struct {
 	weight    int64
 	limits    quota
 	liveTasks int64
-	// specWeight is how many more tasks the large specs count as, one for each specBytesPerTask.
+	// specWeight is how many more tasks the large specs count as.
 	specWeight int64
 	// These sum getUsage. critical has only the critical tasks, and started leaves out the future reservations.
 	reserved, critical, started timeline.Load
@@ -132,7 +129,7 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		p.resetQuotaHolders(owner)
 	}
 	if old == nil || task == nil || old.Spec.Revision != task.Spec.Revision {
-		owner.specWeight += int64(task.GetSpec().SizeVT()/specBytesPerTask - old.GetSpec().SizeVT()/specBytesPerTask)
+		owner.specWeight += computeSpecWeight(task.GetSpec()) - computeSpecWeight(old.GetSpec())
 	}
 	power, slotCount, work := owner.reserved.Power, owner.reserved.Slots, owner.reservedWork
 	index.countTask(owner, old, -1)
