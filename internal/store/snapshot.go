@@ -2,22 +2,28 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
 const (
 	streamBufferBytes = 1 << 20
 	stagedTableBytes  = 64 << 20
+
+	interruptionCheckInterval = 100 * time.Millisecond
 )
 
 // snapshot is every row of the store, history included, for a backup or a replica
@@ -30,7 +36,8 @@ type snapshot struct {
 	store         *Store
 	formatVersion uint32
 	position      raftlog.Position
-	iterator      *pebble.Iterator
+	// iterator is nil after Close.
+	iterator *pebble.Iterator
 }
 
 // OpenSnapshot returns a view of everything that has been appended.
@@ -66,10 +73,10 @@ func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	var byteCount int64
 	buffer := binary.AppendUvarint(nil, uint64(v.formatVersion))
 	writeBuffer := func() error {
-		written, err := destination.Write(buffer)
+		written, err := v.writeInterruptibly(destination, buffer)
 		byteCount += int64(written)
 		buffer = buffer[:0]
-		return errors.Join(err, v.store.checkInterruption())
+		return err
 	}
 	for v.iterator.First(); v.iterator.Valid(); v.iterator.Next() {
 		for _, field := range [][]byte{v.iterator.Key(), v.iterator.Value()} {
@@ -89,9 +96,31 @@ func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	return byteCount, err
 }
 
+// writeInterruptibly closes the snapshot if the store needs its database back while destination blocks.
+func (v *snapshot) writeInterruptibly(destination io.Writer, data []byte) (int, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watcher errgroup.Group
+	watcher.Go(func() error {
+		for wait.Sleep(ctx, interruptionCheckInterval) {
+			if err := v.store.checkInterruption(); err != nil {
+				return errors.Join(err, v.Close())
+			}
+		}
+		return nil
+	})
+	written, err := destination.Write(data)
+	cancel()
+	return written, cmp.Or(watcher.Wait(), errors.Join(err, v.store.checkInterruption()))
+}
+
 func (v *snapshot) Close() error {
+	iterator := v.iterator
+	if iterator == nil {
+		return nil
+	}
+	v.iterator = nil
 	defer v.store.users.Done()
-	return v.iterator.Close()
+	return iterator.Close()
 }
 
 func (s *Store) getStagingDirectory() string {
