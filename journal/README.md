@@ -187,6 +187,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
+| A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
+| A leader that hung twice got healthy cells fenced | [bug-slow-leader-fences-cells](bug-slow-leader-fences-cells.md) |
+| A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
+| A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
+| On slow disks, a rival deposed the winner of an election | [bug-slow-disks-delay-election](bug-slow-disks-delay-election.md) |
+| A slow snapshot was repeated for ever | [bug-slow-snapshot-repeats](bug-slow-snapshot-repeats.md) |
+| Where the guarantees have conditions on quorum, time and clocks | [promises-consensus](promises-consensus.md) |
+| Leads about starved servers, many sessions and memory | [leads-consensus](leads-consensus.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |

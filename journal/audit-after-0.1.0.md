@@ -85,7 +85,7 @@ explain every violation: of `completion` and `accounting` in both, of `deadlines
 | 9 | **P4.** With one server down and the leader's disk full, a shard had no leader for 8 s, and 26 deferrals outlasted their deadlines. | A candidate waited for a vote that could not be synced, and ignored pre-votes meanwhile. | 2dcad6d, a71a15a |
 | 10 | A drain never ended, and a missing copy of an output was never repaired. | The end of the output's last consumer replaced the repair's due time with the expiry. | 45d4632 |
 | 11 | **P4.** A deferred job on a dead cell was rejected 0.35 s after its deadline. | Its work was done by estimate, so it had no deadline timer. | 5e6184f |
-| 12 | Two of five servers were paused, two healthy cells were fenced, and 7 jobs restarted. | An earlier pause had lengthened those agents' timeouts by 2.5 s. | c9eb4fd; **[partly open](#open)** |
+| 12 | Two of five servers were paused, two healthy cells were fenced, and 7 jobs restarted. | An earlier pause had lengthened those agents' timeouts by 2.5 s. | c9eb4fd, and [later](bug-slow-leader-fences-cells.md) |
 | 13 | A cell whose agent was killed for 4 or 11 s stayed quarantined for 60 s. | Failed copies quarantined it 0.4 to 1 s before it counted as unreachable. | c442dcf |
 
 Finding 7 appeared only on one saturated machine, where the watchers fell a minute behind. The workload now reads old revisions on purpose.
@@ -117,9 +117,7 @@ The observed excess was 50 millicores, which is the launch's 200 ms in a window 
   In the last full run, one of the three hung jobs had met no backward step: its host's clock went forward by an hour, 1 s after its launch. That cause is not established, and the docs do not cover it.
 - **Finding 8.** A job in process mode ran through a full disk, and failed 52 s later. Its restart was free, but it failed again on another cell within 4 s, and was charged its only attempt.
   Presumably a worker had died of the full disk, and every later checkpoint held that state. Its log has no message to confirm this. [No fix keeps the other promises](open-issues-moves.md#a-full-disk-damages-a-jobs-state).
-- **Finding 12.** The longer timeout now applies only to the server that was slow. It remains when that same leader hangs again within 30 s, together with a second server:
-  2 of 16 such rounds fenced a healthy cell, and 15 jobs lost their instance. The first cell noticed after 3.8 s, and was fenced after 9.1 s. In a model around the agent's reconnector, the longest
-  reconnection fell from 13.1 s to 5.6 s if another server had been slow, but only to 10.6 s if the same one had; the cell timeout is 8 s. [Guarantees](../docs/guarantees.md) states this limit.
+- **Finding 12** has since been [fixed](bug-slow-leader-fences-cells.md).
 - **Finding 13** is fixed, but only its author has checked that. It had followed 2 of 6 `kill_agents`. A series of failed copies now counts only while its cell sends heartbeats.
   Two one-machine runs of c442dcf with 6 `kill_agents` passed all 45 checks, and a unit test fails without the fix.
 - A restore or a forced recovery fails a job that succeeded during the outage, although its cell has saved the exit. That is documented, and it hit 38 jobs in the last forced recovery.

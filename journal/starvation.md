@@ -43,7 +43,7 @@ The test for metastability is a trigger that ends. The servers share one core wi
 
 ## What remains
 
-The 8 s of the trigger still made limits late in every run, which the checker reports under P2. The servers also still do less than their CPU time would allow. Sessions return at about a dozen a second, and a cell without one gets no work. Calls that followers forward bypass the leader's pacer.
+The 8 s of the trigger still made limits late in every run, which the checker reports under P2. The servers also still do less than their CPU time would allow. Sessions return at about a dozen a second, and a cell without one gets no work. Calls that followers forward bypassed the leader's pacer; [they no longer do](leads-consensus.md).
 With 200 busy loops on the whole host, where agents and clients starve too, the second row's code still had a gap of 17 s and a goodput of 0.691. In every run with the pacer and credits, latency was normal within about 20 s of the end.
 We do not know whether the two original collapses were this one, since their histories are gone.
 
