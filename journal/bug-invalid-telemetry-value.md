@@ -11,3 +11,6 @@
 The same test found that a publisher which restarted its sequence within one incarnation could not take over its own expired cell. `bindPublication` now hands over whenever the publication would be dropped.
 
 **Tests.** `TestBadValueHidesNoCut` and `TestRefusedEntryDoesNotWithholdTheOthers` in `examples/adapter`, `TestInvalidReadingLeavesJobsNothing` in `agent`, and the case `restarted sequence` of `TestCellIsBoundToItsPublisherUntilItsTelemetryExpires` in `planner`.
+
+**An omitted cell,** found by an independent test of the connectors, sensed 0 W while its last publication still held, so tasks were accepted there and never ran. A repeated entry, or one without
+its platform, was likewise sensed but not published. The adapter now completes each version once, for both uses. The test is `TestOmittedOrRepeatedCellIsPublishedAsStopped`.

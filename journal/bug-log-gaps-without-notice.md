@@ -13,3 +13,6 @@ An agent cannot tell for certain whether the page cache outlived its predecessor
 notice therefore follows every crash, also one that lost nothing.
 
 **Tests.** `TestReaderOfARunningJobIsToldOfEachGap`, `testLogsAfterPowerLoss`, and `test_dropped_bytes_cause_a_warning`.
+
+**Rotation across a move,** found by an independent test of the clients, dropped every line of an earlier instance without a notice, since a reader computes gaps within one epoch. The last segment
+of an instance now leaves an empty one at its end. Beyond 256 segments, the notice counts only the latest instances. The test is `TestRotationMarksTheLinesOfAnEarlierInstanceAsAGap`.

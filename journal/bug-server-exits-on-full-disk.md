@@ -11,3 +11,6 @@
 **Cost.** A server that starts on a full disk serves nothing meanwhile. A failed sync cannot be repeated, so a file system that reports the lack of space only then still ends the process.
 
 **Tests.** `store.TestOpenWaitsForDiskSpace`.
+
+**`SIGTERM` on a full disk** then hung, as an independent test of the whole system found: `Close` waited for a flush that Pebble repeats without end. A failed flush now ends `Close` with its error,
+and the next start replays the log. The test is `TestCloseDoesNotWaitForDiskSpace`.

@@ -99,13 +99,10 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 			}
 			// The file may hide a cut of any cell.
 			slog.Error("stopping every cell, since the telemetry is unreadable", "path", o.path, "error", err)
-			superseded, _ := latest.load()
 			request.Cells = nil
-			for _, cell := range superseded.GetCells() {
-				request.Cells = append(request.Cells, newStoppedCell(cell))
-			}
 		}
-		stopInvalidCells(request.Cells)
+		superseded, _ := latest.load()
+		request.Cells = completeCells(request.Cells, superseded.GetCells())
 		previous, unreadableTime = info, 0
 		sequence++
 		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -12,14 +14,25 @@ const (
 	maxForecastSteps = 1024
 )
 
-// stopInvalidCells gives limits of zero to each cell that has a value which no sensor can have measured.
-func stopInvalidCells(cells []*umbrav1.CellTelemetry) {
-	for index, cell := range cells {
-		if !hasValidValues(cell) {
-			slog.Error("stopping a cell whose telemetry is invalid", "cell", cell.Cell, "telemetry", cell)
-			cells[index] = newStoppedCell(cell)
+// completeCells returns one entry for each cell of cells or superseded, sorted by name, so that the servers and the agents get the same
+// limits. Those are zero for a cell that cells omits or repeats, or that has a value which no sensor can have measured.
+func completeCells(cells, superseded []*umbrav1.CellTelemetry) []*umbrav1.CellTelemetry {
+	entries := map[string]*umbrav1.CellTelemetry{}
+	for _, cell := range cells {
+		if entries[cell.Cell] != nil || !hasValidValues(cell) {
+			slog.Error("stopping a cell whose telemetry is repeated or invalid", "cell", cell.Cell, "telemetry", cell)
+			cell = newStoppedCell(cell)
+		}
+		entries[cell.Cell] = cell
+	}
+	for _, previous := range superseded {
+		if cell := entries[previous.Cell]; cell != nil {
+			cell.Platform = cmp.Or(cell.Platform, previous.Platform)
+		} else {
+			entries[previous.Cell] = newStoppedCell(previous)
 		}
 	}
+	return slices.SortedFunc(maps.Values(entries), func(a, b *umbrav1.CellTelemetry) int { return cmp.Compare(a.Cell, b.Cell) })
 }
 
 func hasValidValues(cell *umbrav1.CellTelemetry) bool {

@@ -58,3 +58,20 @@ func TestRefusedEntryDoesNotWithholdTheOthers(t *testing.T) {
 		t.Errorf("error = %v, published cells = %v, expected the refusal, a and b", err, server.publishedCells)
 	}
 }
+
+func TestOmittedOrRepeatedCellIsPublishedAsStopped(t *testing.T) {
+	newCell := func(name, platform string) *umbrav1.CellTelemetry {
+		return &umbrav1.CellTelemetry{Cell: name, Platform: platform, PowerLimitWatts: 600}
+	}
+
+	var actual []string
+	for _, cell := range completeCells(
+		[]*umbrav1.CellTelemetry{newCell("repeated", "p"), newCell("repeated", "p"), newCell("incomplete", "")},
+		[]*umbrav1.CellTelemetry{newCell("omitted", "p"), newCell("incomplete", "p")}) {
+		actual = append(actual, fmt.Sprint(cell.Cell, " ", cell.Platform, " ", cell.PowerLimitWatts))
+	}
+
+	if expected := []string{"incomplete p 600", "omitted p 0", "repeated p 0"}; !slices.Equal(actual, expected) {
+		t.Errorf("cells = %q, expected %q", actual, expected)
+	}
+}

@@ -212,7 +212,8 @@ func (r *logRelay) relaySegment(tree *checkpoint.RemoteTree, prefix string, segm
 func isRotatedOut(tree *checkpoint.RemoteTree, prefix string, segment joblog.Segment) bool {
 	fileSizes, err := listFileSizes(tree, prefix)
 	segments := joblog.SelectSegments(segment.Stream, fileSizes)
-	return err == nil && len(segments) > 0 && segments[0].Start.Compare(segment.Start) > 0
+	index := slices.IndexFunc(segments, func(kept joblog.Segment) bool { return kept.Size > 0 })
+	return err == nil && index >= 0 && segments[index].Start.Compare(segment.Start) > 0
 }
 
 // A cell may move an instance's logs into its store during a read, which then fails.

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -25,5 +28,22 @@ func TestOpenWaitsForDiskSpace(t *testing.T) {
 
 	if task := openFixture(t, Config{FS: fullFS}).findTask("a", "task"); task == nil || writeCount.Load() <= 2 {
 		t.Errorf("task = %v after %d writes of the MANIFEST, expected the task after two failed writes", task, writeCount.Load())
+	}
+}
+
+func TestCloseDoesNotWaitForDiskSpace(t *testing.T) {
+	fullFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	f := openFixture(t, Config{FS: fullFS})
+	f.putTask("a", "task", pending)
+	timer := time.AfterFunc(time.Minute, func() { f.stop(os.ErrDeadlineExceeded) })
+	defer timer.Stop()
+
+	if err := f.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("error = %v, expected ENOSPC", err)
 	}
 }

@@ -115,6 +115,7 @@ type Store struct {
 	staged atomic.Pointer[stagedSnapshot]
 	// isInstalling keeps new users from the database. It is set under mutex.
 	isInstalling atomic.Bool
+	isClosing    atomic.Bool
 }
 
 // Open opens or creates a store. It renames a damaged one to Directory +
@@ -248,8 +249,13 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{s.config.Logger},
 		EventListener: &pebble.EventListener{
-			BackgroundError: s.reportBackgroundError,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
+			BackgroundError: func(err error) {
+				if s.isClosing.Load() {
+					s.stop(err) // Pebble would repeat the flush without end, and the log still has its commits.
+				}
+				s.reportBackgroundError(err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
 			CompactionBegin: func(info pebble.CompactionInfo) {
 				if len(info.Input) > 1 && info.Input[0].Level == 0 && info.Output.Level > 0 {
 					s.baseCompactionJob.CompareAndSwap(0, int64(info.JobID))
@@ -283,8 +289,9 @@ func (s *Store) Err() error {
 	return s.err
 }
 
-// Close makes everything that was appended durable, unless the store has failed.
+// Close makes everything that was appended durable, unless the store has failed or its disk refuses that.
 func (s *Store) Close() error {
+	s.isClosing.Store(true)
 	var err error
 	if s.Err() == nil {
 		err = s.Flush()

@@ -211,23 +211,56 @@ func (w *Writer) startSegment() error {
 		delete(w.checksums, w.segments[index].Start)
 		w.segments = w.segments[:index]
 	}
-	var keptBytes int64
-	for _, segment := range w.segments {
-		keptBytes += segment.Size
-	}
-	for keptBytes+maxSegmentBytes > MaxStreamBytes || len(w.segments) >= maxSegmentCount {
-		if err := os.Remove(filepath.Join(w.directory, w.segments[0].FileName())); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-		delete(w.checksums, w.segments[0].Start)
-		keptBytes -= w.segments[0].Size
-		w.segments = w.segments[1:]
+	if err := w.dropOldSegments(); err != nil {
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	w.file, w.segments = file, append(w.segments, segment)
+	return nil
+}
+
+// dropOldSegments makes room for one more segment.
+func (w *Writer) dropOldSegments() (err error) {
+	var keptBytes int64
+	for _, segment := range w.segments {
+		keptBytes += segment.Size
+	}
+	for err == nil && keptBytes+maxSegmentBytes > MaxStreamBytes {
+		index := slices.IndexFunc(w.segments, func(segment Segment) bool { return segment.Size > 0 })
+		keptBytes -= w.segments[index].Size
+		err = w.replaceWithGap(index)
+	}
+	for err == nil && len(w.segments) >= maxSegmentCount {
+		if w.segments[1].Start.Offset > 0 { // A reader still learns of a gap.
+			err = w.removeSegment(0)
+		} else {
+			err = w.replaceWithGap(1)
+		}
+	}
+	return err
+}
+
+// replaceWithGap removes a segment. If it is the last of an instance that wrote anything, an empty one marks its end.
+func (w *Writer) replaceWithGap(index int) error {
+	marker := Segment{Stream: w.stream, Start: w.segments[index].End()}
+	if isLast := index+1 == len(w.segments) || w.segments[index+1].Start.Epoch != marker.Start.Epoch; isLast && marker.Start.Offset > 0 {
+		if err := os.WriteFile(filepath.Join(w.directory, marker.FileName()), nil, 0o600); err != nil {
+			return err
+		}
+		w.segments = slices.Insert(w.segments, index+1, marker)
+	}
+	return w.removeSegment(index)
+}
+
+func (w *Writer) removeSegment(index int) error {
+	if err := os.RemoveAll(filepath.Join(w.directory, w.segments[index].FileName())); err != nil {
+		return err
+	}
+	delete(w.checksums, w.segments[index].Start)
+	w.segments = slices.Delete(w.segments, index, index+1)
 	return nil
 }
 

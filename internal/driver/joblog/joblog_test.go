@@ -36,3 +36,21 @@ func TestFailedWritesKeepEarlierLinesAndMarkTheirGap(t *testing.T) {
 		t.Errorf("%d segments begin with %s, expected %v", len(actual), actual[0], expected)
 	}
 }
+
+func TestRotationMarksTheLinesOfAnEarlierInstanceAsAGap(t *testing.T) {
+	for name, sizes := range map[string][]int{"by size": {5, MaxStreamBytes - 1}, "by count": slices.Repeat([]int{5}, 2*maxSegmentCount)} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			for index, size := range sizes {
+				w := require.Value(NewWriter(directory, Stdout, uint64(index+1)))
+				require.Value(w.Write(make([]byte, size)))
+				require.NoError(t, w.Close())
+			}
+
+			segments := require.Value(listSegments(directory, Stdout))
+			if first := segments[0]; first.Start.Offset != 5 || first.Size != 0 || len(segments) > maxSegmentCount {
+				t.Errorf("%d segments begin with %+v, expected a gap of 5 bytes", len(segments), first)
+			}
+		})
+	}
+}
