@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | --- | --- |
 | Acknowledged checkpoints were abandoned on a guess | [bug-abandoned-checkpoints](bug-abandoned-checkpoints.md) |
 | Agents of a recreated cluster looked ready and ran nothing | [bug-agent-of-earlier-cluster](bug-agent-of-earlier-cluster.md) |
+| An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
 | A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |
 | One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
@@ -183,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
+| An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
 | A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
 | Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
@@ -233,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
+| A job stayed on a failing cell while its target staged inputs | [bug-staging-delays-evacuation](bug-staging-delays-evacuation.md) |
 | A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
 | Leads on the planner | [leads-plans](leads-plans.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
@@ -317,6 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
 | An instance that had not started never left a cell without a sensor | [bug-starting-instance-cannot-move](bug-starting-instance-cannot-move.md) |
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
+| Unpacked inputs blocked tasks or overcommitted a cell | [bug-storage-of-unpacked-inputs](bug-storage-of-unpacked-inputs.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
 | A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
 | A suspended job above a lowered quota blocked its tenant | [bug-suspended-job-above-quota](bug-suspended-job-above-quota.md) |

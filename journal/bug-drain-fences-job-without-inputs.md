@@ -2,10 +2,10 @@
 
 Found by an independent test of jobs. An input unpacked to 150 MiB, and the other cells had 100 MiB. The drain committed, and the task failed after its restarts.
 
-The ledger knows only an input's stored size, and nothing read the result of the target's staging. Now the source of a task with an image or a
-directory input asks the target after the last delta, and reports a refusal with the handoff. The planner treats it as it does a refused process image.
+The ledger knew only an input's stored size. A first fix had the source ask the target after the last delta. A second independent test showed that this is
+too late for a job with a stop signal, which cannot finish once it is signalled. That exchange is deleted: the
+[unpacked size is part of the job's footprint](bug-storage-of-unpacked-inputs.md), so no move to such a target begins.
 
-The cost is one more exchange in the pause of such a job, and a handoff that waits for the staging, also from a failing cell. While no cell has
-room, each attempt pauses the job again, 10 s after the last. A target or a leader of an earlier release lets the move commit as before.
+A job that started before the upgrade has no measured size. It can still be moved to such a cell, and then waits for another with its checkpoint.
 
-Tests: `TestSourceLearnsThatItsTargetCannotStageInputs`, `TestHandoffReportsTheInputRefusalOfItsTarget`, `TestDrainTriesAnotherTargetIfOneCannotStageInputs`.
+Test: `TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs`.

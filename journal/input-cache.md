@@ -25,8 +25,8 @@ checked every second. Jobs get hard links, so the sandbox needs one mount howeve
 restart of the agent, which spares it a stored format and every fsync.
 
 The ledger does not know the unpacked size of an image or a directory. Reserving its bound would take 20 GB on three cells for each task with an
-image of 1 GB, and measuring it at the upload would unpack every artifact. So a cell unpacks only into unreserved storage, and reports the size of what
-its jobs use, which the ledger subtracts from its capacity. A shared image counts once. The report lags by up to 2 s, in which the planner may reserve the same bytes.
+image of 1 GB, and measuring it at the upload would unpack every artifact. So a task's first cell measures it, and
+[the task then reserves it](bug-storage-of-unpacked-inputs.md).
 
 ## Placement
 

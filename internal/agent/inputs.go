@@ -28,7 +28,7 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 		return nil
 	}
 	for failureCount := 0; ; failureCount++ {
-		err = w.staging.Stage(ctx, task, &w.job)
+		err = w.staging.Stage(ctx, task, &w.job, func(byteCount int64) error { return w.cell.reserveUnpackedBytes(ctx, task, byteCount) })
 		switch code := status.Code(err); {
 		case errors.Is(err, inputs.ErrUnusable), code == codes.NotFound, code == codes.DataLoss:
 			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
@@ -42,25 +42,26 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 	}
 }
 
+// reserveUnpackedBytes waits until the ledger reserves byteCount for the unpacked inputs of task. If this
+// cell lacks that storage, the planner fences the instance, which cancels ctx. The target of a move cannot ask.
+func (c *cell) reserveUnpackedBytes(ctx context.Context, task *ledgerpb.Task, byteCount int64) error {
+	if byteCount <= task.Spec.UnpackedBytes {
+		return nil
+	} else if task.Cell != c.name {
+		return fmt.Errorf("the inputs unpack to %d bytes, and the move reserves %d", byteCount, task.Spec.UnpackedBytes)
+	}
+	c.applyInput(func(int64) { c.core.RequestUnpackedBytes(task.Id, task.Epoch, byteCount) })
+	return c.waitUntil(ctx, func() bool { return c.core.MayUnpack(task.Id, task.Epoch) })
+}
+
 // inputBudget implements inputs.Budget.
 type inputBudget struct{ cell *cell }
-
-func (b inputBudget) SetUnpackedBytes(byteCount int64) {
-	c := b.cell
-	c.applyInput(func(int64) { c.core.SetUnpackedBytes(min(byteCount, c.agent.record.StorageBytes)) })
-}
 
 func (b inputBudget) GetUnreservedBytes() int64 {
 	c := b.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.agent.record.StorageBytes - c.core.SumReservedBytes()
-}
-
-func (b inputBudget) GetTenantBytes(tenant string) int64 {
-	b.cell.mutex.Lock()
-	defer b.cell.mutex.Unlock()
-	return b.cell.core.SumTaskBytes(tenant)
 }
 
 // inputNetwork implements inputs.Network.

@@ -152,7 +152,6 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		result.Receipts = append(result.Receipts, &ledgerpb.Receipt{Cell: receipt.Peer, Grant: receipt.Grant})
 	}
 	if operation.Purpose == core.PurposeHandoff && len(result.Receipts) == len(chain) {
-		result.InputRefusal = c.findInputRefusal(ctx, operation.Task)
 		c.reachPoint(ctx, fault.PointVerified, operation.Task)
 	}
 	return result, err

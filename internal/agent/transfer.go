@@ -118,8 +118,16 @@ func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	c.applyInput(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
 	if _, hasLabel := readLabel(snapshot); !hasLabel && !snapshot.IsPart() {
-		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.core.IsPreparing(uint64(snapshot.Object)) }) // It fails only at shutdown.
+		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.shouldDelayReceipt(uint64(snapshot.Object)) }) // It fails only at shutdown.
 	}
+}
+
+// shouldDelayReceipt reports whether the source of the task's move should wait for its preparation on this cell. It requires the mutex.
+func (c *cell) shouldDelayReceipt(taskID uint64) bool {
+	if w := c.workspaces[taskID]; w != nil && w.isStagingArrival && c.core.FindTask(taskID).GetMove().GetSkipsStaging() {
+		return false
+	}
+	return c.core.IsPreparing(taskID)
 }
 
 // dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.

@@ -59,9 +59,8 @@ type workspace struct {
 	isRemoved             bool
 	metered               driver.Metered
 	earlierUsage          *ledgerpb.Usage
-	// If hasAttemptedStaging, stagingErr is the result of staging the inputs in the last prepareArrival.
-	hasAttemptedStaging bool
-	stagingErr          error
+	// isStagingArrival is set while prepareArrival stages the inputs.
+	isStagingArrival bool
 }
 
 // getWorkspace returns the task's workspace, which it creates if necessary.
@@ -119,9 +118,9 @@ func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operatio
 	if err == nil {
 		w.prepareDriver(operation)
 	}
-	stagingErr := w.stageInputs(ctx, operation.Task)
-	w.cell.applyInput(func(int64) { w.hasAttemptedStaging, w.stagingErr = true, stagingErr })
-	return errors.Join(err, stagingErr)
+	w.cell.applyInput(func(int64) { w.isStagingArrival = true })
+	defer w.cell.applyInput(func(int64) { w.isStagingArrival = false })
+	return errors.Join(err, w.stageInputs(ctx, operation.Task))
 }
 
 // prepareDriver lets the driver work on a whole pre-copy. Any other version is incomplete, or is about to be started.

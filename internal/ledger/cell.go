@@ -26,7 +26,7 @@ type Cell struct {
 	MoveCount int
 	// ReservedMemory sums the memory of the instances on the cell and moving to it.
 	ReservedMemory int64
-	// ReservedStorage sums the storage of the objects of which the cell is a replica.
+	// ReservedStorage sums the storage of the objects of which the cell is a replica, and of those instances' unpacked inputs.
 	ReservedStorage int64
 
 	state    *State
@@ -105,7 +105,7 @@ func IsSchedulable(cell *ledgerpb.Cell) bool {
 // ComputeCustomerLimits returns the cell's capacity, and its limits less its safety
 // share. A limit below the safety share leaves customers zero.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
-	limits, capacity := make([]timeline.Limit, len(cell.Limits)), getReservableCapacity(cell)
+	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
 	for index, step := range cell.Limits {
 		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{
 			Power: max(0, step.Power-cell.Telemetry.GetSafetyPower()),
@@ -115,7 +115,7 @@ func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
 	return excludeMaintenance(limits, cell.MaintenanceWindows)
 }
 
-// AddReservations adds everything but storage that task reserves on the named
+// AddReservations adds everything but the storage of replicas that task reserves on the named
 // cell to budget, multiplied by sign, which is 1 or -1.
 func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
 	segments := task.Reservation
@@ -150,6 +150,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.MoveCount += int(sign)
 	}
 	c.ReservedMemory += sign * getHeldFootprint(task).Memory
+	c.ReservedStorage += sign * task.Spec.UnpackedBytes
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 	}

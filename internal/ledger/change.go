@@ -222,7 +222,7 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
 		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {
-		cell.capacity = getReservableCapacity(record)
+		cell.capacity = GetCapacity(record)
 		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 	}
 }

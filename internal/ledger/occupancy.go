@@ -29,13 +29,6 @@ func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
 	return timeline.Load{Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), Storage: cell.Agent.GetStorageBytes(), Slots: MaxTasksPerCell}
 }
 
-// getReservableCapacity is GetCapacity less the storage that unpacked inputs take.
-func getReservableCapacity(cell *ledgerpb.Cell) timeline.Load {
-	capacity := GetCapacity(cell)
-	capacity.Storage = max(0, capacity.Storage-cell.Agent.GetUnpackedBytes())
-	return capacity
-}
-
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
 func (c *Cell) GetVacancy() timeline.Load {
 	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount())})
@@ -65,7 +58,7 @@ func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
 func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Load{Memory: spec.MemoryBytes, Slots: 1}
+	return timeline.Load{Memory: spec.MemoryBytes, Storage: spec.UnpackedBytes, Slots: 1}
 }
 
 // getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
@@ -218,6 +211,9 @@ func (s *State) checkOccupancy(change *Change) error {
 func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	cellName := task.GetCell()
 	if IsStarted(old) {
+		if IsStarted(task) && task.Spec.UnpackedBytes > old.Spec.UnpackedBytes && s.cells.Get(cellName).GetVacancy().Storage < 0 {
+			return fmt.Errorf("cell %q lacks the storage for unpacked_bytes=%d: %w", cellName, task.Spec.UnpackedBytes, ErrOvercommitted)
+		}
 		cellName = task.GetMove().GetTarget()
 		if cellName == old.Move.GetTarget() {
 			return nil

@@ -33,14 +33,14 @@ func (c *cellPlan) addOccupants(footprint timeline.Load) {
 	}
 }
 
-// getOccupation returns what evicting the candidate frees on the cell. The storage of an instance stays with its checkpoint.
+// getOccupation returns what evicting the candidate frees on the cell. The object of an instance keeps its storage.
 func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant {
 	occupation := ledger.GetOccupation(candidate.task, candidate.task.Cell)
 	if candidate.task.Cell != c.cell.name {
 		occupation.Load = timeline.Load{}
 	}
 	if !candidate.isRunning && slices.Contains(candidate.task.StorageCells, c.cell.name) {
-		occupation.Load.Storage = ledger.ComputeReservedBytes(candidate.task.Spec)
+		occupation.Load.Storage += ledger.ComputeReservedBytes(candidate.task.Spec)
 	}
 	return occupation
 }
@@ -253,9 +253,9 @@ func (p *Planner) reserveRunUntil(now int64, task *ledgerpb.Task, cell *cellEntr
 // listDueEvictions returns the next revisions of the instances that the start of the task's advance reservation evicts.
 func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
 	cell := p.state.Cell(task.Cell)
-	missingBytes := task.Spec.MemoryBytes - cell.GetVacancy().Memory
+	missing := p.computeFootprint(task, p.fleet.cells.Get(task.Cell)).Minus(cell.GetVacancy())
 	lacksSlot := isAwaitingSlot(cell)
-	if missingBytes <= 0 && !lacksSlot {
+	if missing.Memory <= 0 && missing.Storage <= 0 && !lacksSlot {
 		return nil
 	}
 	if _, isBlocked := p.checkStart(task); isBlocked {
@@ -263,13 +263,13 @@ func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*l
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
 	for old := range cell.StartedTasks {
-		isNeeded := missingBytes > 0 && old.Spec.MemoryBytes > 0 || lacksSlot && len(victims) == 0
+		isNeeded := missing.Memory > 0 && old.Spec.MemoryBytes > 0 || missing.Storage > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
 		hasYielded := hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
 		if isNeeded && hasYielded && old.Cell == cell.Name && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
 			victim := lifecycle.CopyTask(old)
 			lifecycle.ReleaseCell(now, victim)
 			lifecycle.DeferOrReject(now, victim, lifecycle.GetCause(old))
-			victims, missingBytes = append(victims, victim), missingBytes-old.Spec.MemoryBytes
+			victims, missing = append(victims, victim), missing.Minus(ledger.GetInstanceFootprint(old.Spec))
 		}
 	}
 	return victims

@@ -30,7 +30,7 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	if ledger.FindReplica(object, cell.name) != nil {
 		return footprint
 	}
-	footprint.Storage = max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes())
+	footprint.Storage += max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes())
 	if replication.IsStorageOvercommitted(cell.Cell) {
 		footprint.Storage = max(1, footprint.Storage)
 	}
@@ -56,7 +56,7 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetVacancy()); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}
-	if occupation.Load.Storage > 0 && !lifecycle.IsImmediate(now, occupation.Start) {
+	if occupation.Load.Storage > task.Spec.UnpackedBytes && !lifecycle.IsImmediate(now, occupation.Start) {
 		if shortfall, _ := cell.Timeline.FindShortfall(replication.GetStorageRequirement(now, task, occupation)); shortfall.IsFound() {
 			return lifecycle.ToCause(shortfall)
 		}

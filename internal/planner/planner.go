@@ -285,8 +285,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.reconcileInventory(now, report.Cell, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
-	case *ledgerpb.Report_Storage:
-		return p.liveness.RecordUnpackedBytes(now, report.Cell, kind.Storage.GetUnpackedBytes())
+	case *ledgerpb.Report_Unpacking:
+		return p.reserveUnpackedBytes(now, report.Cell, kind.Unpacking)
 	case *ledgerpb.Report_RestoreWait:
 		return p.replicas.RecordRestoreWait(now, report.Cell, kind.RestoreWait)
 	case *ledgerpb.Report_Disk:

@@ -155,7 +155,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 		return &ledgerpb.Result{}
 	}
 	if report.MoveAttempt != 0 {
-		if result := p.migrations.AbortUnusableHandoff(now, old, report); result != nil {
+		if result := p.migrations.AbortUnusableHandoff(now, old, report.Checkpoint); result != nil {
 			return result
 		}
 	}

@@ -197,7 +197,7 @@ func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
 	load := ledger.GetInstanceFootprint(spec)
 	load.Power = spec.Power
 	load.Heat = spec.Heat
-	load.Storage = ledger.RequiredCopies * ledger.ComputeReservedBytes(spec)
+	load.Storage += ledger.RequiredCopies * ledger.ComputeReservedBytes(spec)
 	return load
 }
 

@@ -18,20 +18,13 @@ func (c *Cell) HasResult(objectID uint64, digest []byte) bool {
 	return len(digest) > 0 && subtle.ConstantTimeCompare(digest, c.findObject(objectID).getRecord().GetContent().GetResultTree()) == 1
 }
 
-// SumReservedBytes returns the storage that the schedule's objects reserve.
+// SumReservedBytes returns the storage that the schedule's objects and instances reserve.
 func (c *Cell) SumReservedBytes() (byteCount int64) {
 	for _, o := range c.store.objects {
 		byteCount += o.record.GetReservedBytes()
 	}
-	return byteCount
-}
-
-// SumTaskBytes returns the storage that the schedule reserves for the unfinished tasks of tenant.
-func (c *Cell) SumTaskBytes(tenant string) (byteCount int64) {
-	for _, o := range c.store.objects {
-		if record := o.record; record.GetTenant() == tenant && record.GetName() == "" && record.GetExpiresAt() == 0 {
-			byteCount += record.GetReservedBytes()
-		}
+	for _, j := range c.jobs.all {
+		byteCount += j.task.GetSpec().GetUnpackedBytes()
 	}
 	return byteCount
 }

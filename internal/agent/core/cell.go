@@ -77,7 +77,6 @@ type Cell struct {
 
 	budget    budget
 	sensor    sensorStatus
-	unpacked  unpackedStatus
 	disk      diskWatchdog
 	store     store
 	inventory inventory
@@ -136,7 +135,6 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
-		c.unpacked.recordedBytes = update.Record.Agent.GetUnpackedBytes()
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}
@@ -165,7 +163,7 @@ func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
 	clear(c.reporters)
 	for _, j := range c.jobs.all {
-		j.task, j.report = nil, pendingReport{}
+		j.task, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
 	}
 	for _, o := range c.store.objects {
 		o.record = nil
@@ -236,7 +234,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.reportUnpackedBytes(), c.watchDisk())
+	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

@@ -32,8 +32,6 @@ type commit struct {
 	// probeAt is when the planner is next told that replication is slow.
 	probeAt  int64
 	receipts []*ledgerpb.Receipt
-	// inputRefusal is that of the last replication.
-	inputRefusal string
 	// bytesSent is what this version cost the source, and priorBytes what the earlier rounds of its move did.
 	bytesSent, priorBytes int64
 	// pausedTime is for how long its capture stopped the job.
@@ -289,7 +287,6 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 		c.handleUnreadableVersion(j, result)
 		return
 	}
-	pending.inputRefusal = SanitizeMessage(result.InputRefusal)
 	pending.receipts = append([]*ledgerpb.Receipt{c.makeOwnReceipt(pending.replicas)}, result.Receipts...)
 	for _, name := range operation.Cells {
 		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {

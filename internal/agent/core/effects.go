@@ -166,8 +166,6 @@ type Result struct {
 	PausedTime int64
 	// SuspectedCellFault, after the capture of a failed job's result, says why the cell may have caused the failure.
 	SuspectedCellFault string
-	// InputRefusal, after the replication of a handoff, is CheckpointReport.InputRefusal.
-	InputRefusal string
 	// Receipts holds one entry for each member of a chain that verified the version.
 	Receipts []*ledgerpb.Receipt
 	// BytesSent counts the bytes that a replication, or a capture in parts, sent to its first hop.

@@ -87,6 +87,8 @@ type instance struct {
 	// lastReplicationTime is what the last replication took in which every receiver verified the version.
 	lastReplicationTime int64
 
+	unpacking unpackingRequest
+
 	commit *commit
 	report pendingReport
 	retry  backoff
@@ -156,6 +158,7 @@ func (c *Cell) advanceJob(j *job) {
 	}
 	if j.phase == phaseStarting {
 		c.startInstance(j)
+		c.reportUnpacking(j)
 	}
 	if j.phase == phaseStarting && j.task.Move != nil {
 		c.reportRestoreWait(j)

@@ -58,7 +58,7 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 // ApplyRefusal is ApplyResult for a report that the planner has refused.
 func (c *Cell) ApplyRefusal(now int64, number uint64) bool {
 	if number != c.inventory.reportNumber {
-		return c.ApplyResult(now, number)
+		return c.ApplyResult(now, number) || c.applyUnpackingRefusal(number)
 	}
 	c.now = max(c.now, now)
 	c.completeInventoryPart(false)
@@ -86,7 +86,7 @@ func (c *Cell) reportCommit(j *job) {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}
 		request.IsRecoveryPoint = pending.level != levelAcknowledged
 		if pending.purpose == PurposeHandoff {
-			request.MoveAttempt, request.InputRefusal = j.move.attempt, pending.inputRefusal
+			request.MoveAttempt = j.move.attempt
 			j.move.state = moveReported
 		}
 		report.Kind = &ledgerpb.Report_Checkpoint{Checkpoint: request}
@@ -201,28 +201,4 @@ func (c *Cell) reportSensorStatus() int64 {
 		s.reportAt = c.now + sensorReportInterval
 	}
 	return s.reportAt
-}
-
-const storageReportInterval = 1_000
-
-// unpackedStatus makes the cell's record show the storage of the unpacked inputs that jobs use.
-type unpackedStatus struct {
-	byteCount, recordedBytes int64
-	reportAt                 int64
-}
-
-// SetUnpackedBytes states the storage of the unpacked inputs that jobs use, which the planner must not reserve.
-func (c *Cell) SetUnpackedBytes(byteCount int64) { c.unpacked.byteCount = byteCount }
-
-// reportUnpackedBytes reports a size that the record lacks, and returns when to do so again.
-func (c *Cell) reportUnpackedBytes() int64 {
-	u := &c.unpacked
-	if u.byteCount == u.recordedBytes || !c.isSynchronized {
-		return Never
-	}
-	if c.now >= u.reportAt {
-		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Storage{Storage: &ledgerpb.StorageReport{UnpackedBytes: u.byteCount}}})
-		u.reportAt = c.now + storageReportInterval
-	}
-	return u.reportAt
 }

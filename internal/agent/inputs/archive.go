@@ -40,7 +40,7 @@ func markUnusable(ctx context.Context, err error) error {
 // unpackLimit bounds what is extracted from one archive.
 type unpackLimit struct {
 	maxBytes int64
-	// chargeBytes is called before each entry is written, and may refuse it.
+	// chargeBytes is called with the storage of each entry before that is written, and may refuse it.
 	chargeBytes func(byteCount int64) error
 }
 
@@ -131,8 +131,8 @@ type limitedStream struct {
 }
 
 func (s *limitedStream) Read(data []byte) (int, error) {
-	// A plain header and its padding are smaller than the least charge for an entry.
-	if s.readBytes > 2*s.limit.maxBytes {
+	// A plain header and its padding are smaller than blockBytes.
+	if s.readBytes > 2*s.limit.maxBytes+int64(s.entryCount)*blockBytes {
 		return 0, fmt.Errorf("it unpacks to more than %d bytes", s.limit.maxBytes)
 	}
 	byteCount, err := s.source.Read(data)
@@ -142,13 +142,13 @@ func (s *limitedStream) Read(data []byte) (int, error) {
 }
 
 func (x *extractor) chargeEntry(contentBytes int64) error {
-	cost := max(blockBytes, contentBytes)
-	if cost > x.limit.maxBytes-x.usedBytes || x.entryCount == maxEntryCount {
+	contentBytes = max(0, contentBytes) // A header without content may state any size.
+	if contentBytes > x.limit.maxBytes-x.usedBytes || x.entryCount == maxEntryCount {
 		return fmt.Errorf("it unpacks to more than %d bytes or %d entries", x.limit.maxBytes, maxEntryCount)
 	}
-	x.usedBytes += cost
+	x.usedBytes += contentBytes
 	x.entryCount++
-	return x.limit.chargeBytes(cost)
+	return x.limit.chargeBytes(max(1, (contentBytes+blockBytes-1)/blockBytes) * blockBytes)
 }
 
 // cleanEntryName makes name relative. It keeps a leading "..", which os.Root refuses.
@@ -159,7 +159,7 @@ func cleanEntryName(name string) string { return path.Clean(strings.TrimLeft(nam
 func (x *extractor) extractEntry(header *tar.Header, content io.Reader) error {
 	existing, missing := splitMissing(x.root, path.Dir(header.Name))
 	for range missing {
-		if err := x.chargeEntry(0); err != nil {
+		if err := x.chargeEntry(blockBytes); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,18 +29,14 @@ const (
 	blockBytes = 4096
 )
 
-// Budget is the storage of a cell. A task reserves the size of its inputs as they are stored, but not as they are unpacked.
+// Budget is the storage of a cell.
 type Budget interface {
 	// GetUnreservedBytes returns the storage that the cell's schedule leaves unreserved.
 	GetUnreservedBytes() int64
-	// GetTenantBytes returns the storage that it reserves for the unfinished tasks of tenant.
-	GetTenantBytes(tenant string) int64
-	// SetUnpackedBytes withholds byteCount from further reservations.
-	SetUnpackedBytes(byteCount int64)
 }
 
-// Cache holds immutable directories by key. It keeps an entry that is unpacked, or that no job
-// uses, only in storage that the ledger has not reserved. Nothing in it is durable.
+// Cache holds immutable directories by key. It keeps an entry that no job
+// uses only in storage that the ledger has not reserved. Nothing in it is durable.
 type Cache struct {
 	directory       string
 	budget          Budget
@@ -49,10 +45,6 @@ type Cache struct {
 	entries         map[string]*entry
 	createdCount    int
 	isTrimScheduled bool
-	// unreservedBytes is the last value of budget.GetUnreservedBytes.
-	unreservedBytes int64
-	// unpackedBytes is what the unpacked entries in use take beyond the reservations of their users.
-	unpackedBytes int64
 }
 
 type entry struct {
@@ -60,17 +52,14 @@ type entry struct {
 	directory string
 	// checksum is that of the content, from before isComplete is set.
 	checksum xxh3.Uint128
+	// unpackedBytes is the only content of an entry that holds the measured size of an archive.
+	unpackedBytes atomic.Int64
 
 	// Guarded by the cache's mutex.
 	userCount  int
 	releasedAt time.Time
 	byteCount  int64
 	isComplete bool
-	isUnpacked bool
-	// archiveBytes is what each user of an unpacked entry has reserved for it, and chargedBytes its part of unpackedBytes.
-	archiveBytes, chargedBytes int64
-	// tenantBytes is what the unpacking may borrow from the reservations of its own tenant, which could otherwise fill the cell.
-	tenantBytes int64
 	// filled is not nil during an attempt to fill the entry, whose end closes it.
 	filled chan struct{}
 	// dependsOnPeer is set while that attempt waits for another cell's cache.
@@ -93,7 +82,7 @@ func (c *Cache) acquire(ctx context.Context, key string, fill func(*entry) error
 		e = &entry{cache: c, directory: filepath.Join(c.directory, fmt.Sprint(c.createdCount))}
 		c.entries[key] = e
 	}
-	e.updateUse(e.userCount+1, e.byteCount)
+	e.userCount++
 	var err error
 	wasComplete := e.isComplete
 	for err == nil && !e.isComplete {
@@ -135,7 +124,7 @@ func (e *entry) runFill(ctx context.Context, fill func(*entry) error) error {
 	e.cache.mutex.Lock()
 	close(e.filled)
 	e.filled = nil
-	e.updateUse(e.userCount, byteCount)
+	e.byteCount = byteCount
 	e.isComplete = err == nil
 	return err
 }
@@ -153,53 +142,6 @@ func (e *entry) awaitFill(ctx context.Context) error {
 	}
 }
 
-// updateUse sets the entry's userCount and byteCount. It requires the cache's mutex.
-func (e *entry) updateUse(userCount int, byteCount int64) {
-	if e.isUnpacked {
-		chargedBytes := e.computeCharge(userCount, byteCount)
-		e.cache.unpackedBytes += chargedBytes - e.chargedBytes
-		e.chargedBytes = chargedBytes
-		e.cache.scheduleTrim()
-	}
-	e.userCount, e.byteCount = userCount, byteCount
-}
-
-// computeCharge returns the part of byteCount that the reservations of userCount users do not cover.
-func (e *entry) computeCharge(userCount int, byteCount int64) int64 {
-	if userCount == 0 {
-		return 0
-	}
-	if e.filled != nil {
-		userCount-- // One reservation holds the archive.
-	}
-	return max(0, byteCount-int64(userCount)*e.archiveBytes)
-}
-
-// beginUnpacking empties an entry that is being filled. Its content must then be paid for with chargeBytes.
-func (e *entry) beginUnpacking(tenant string, archiveBytes int64) error {
-	c := e.cache
-	unreservedBytes, tenantBytes := c.budget.GetUnreservedBytes(), c.budget.GetTenantBytes(tenant)
-	err := filetree.Remove(e.directory)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.unreservedBytes = unreservedBytes
-	e.updateUse(e.userCount, 0)
-	e.isUnpacked, e.archiveBytes, e.tenantBytes = true, archiveBytes, tenantBytes
-	return err
-}
-
-// chargeBytes takes byteCount more of the storage for the entry, or returns ENOSPC.
-func (e *entry) chargeBytes(byteCount int64) error {
-	c := e.cache
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if addedBytes := e.computeCharge(e.userCount, e.byteCount+byteCount) - e.chargedBytes; addedBytes > 0 && c.unpackedBytes+addedBytes > c.unreservedBytes+e.tenantBytes {
-		return fmt.Errorf("unpacked inputs need more than the %d bytes of the cell's storage that are not reserved: %w", c.unreservedBytes, syscall.ENOSPC)
-	}
-	e.updateUse(e.userCount, e.byteCount+byteCount)
-	return nil
-}
-
 func (e *entry) setDependsOnPeer(dependsOnPeer bool) {
 	e.cache.mutex.Lock()
 	defer e.cache.mutex.Unlock()
@@ -215,7 +157,7 @@ func (c *Cache) acquireForPeer(ctx context.Context, key string) (e *entry, isKno
 		c.mutex.Unlock()
 		return nil, false
 	}
-	e.updateUse(e.userCount+1, e.byteCount)
+	e.userCount++
 	if e.filled != nil && !e.dependsOnPeer {
 		_ = e.awaitFill(ctx) // isComplete tells the outcome.
 	}
@@ -232,7 +174,7 @@ func (e *entry) release() {
 	c := e.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	e.updateUse(e.userCount-1, e.byteCount)
+	e.userCount--
 	e.releasedAt = time.Now()
 	c.scheduleTrim()
 }
@@ -245,14 +187,11 @@ func (c *Cache) scheduleTrim() {
 	}
 }
 
-// trim publishes unpackedBytes, and evicts the unused entries that have expired or no longer fit, the least recently used first.
+// trim evicts the unused entries that have expired or no longer fit, the least recently used first.
 func (c *Cache) trim() {
-	unreservedBytes := c.budget.GetUnreservedBytes()
+	freeBytes := c.budget.GetUnreservedBytes()
 	var evicted []*entry
 	c.mutex.Lock()
-	c.unreservedBytes = unreservedBytes
-	unpackedBytes := c.unpackedBytes
-	freeBytes := unreservedBytes - unpackedBytes
 	newestFirst := slices.SortedFunc(maps.Keys(c.entries), func(a, b string) int { return c.entries[b].releasedAt.Compare(c.entries[a].releasedAt) })
 	for _, key := range newestFirst {
 		switch e := c.entries[key]; {
@@ -267,7 +206,6 @@ func (c *Cache) trim() {
 	c.isTrimScheduled = false
 	c.scheduleTrim()
 	c.mutex.Unlock()
-	c.budget.SetUnpackedBytes(unpackedBytes)
 	for _, e := range evicted {
 		_ = filetree.Remove(e.directory) // The agent's next start removes what is left.
 	}
@@ -281,9 +219,12 @@ func (c *Cache) Clear() error {
 	return filetree.Remove(c.directory)
 }
 
+// measureTree counts a file with several hard links once.
 func measureTree(directory string) (byteCount int64) {
+	isCounted := map[uint64]bool{}
 	_ = filetree.Walk(directory, func(file *filetree.Entry, err error) error { // The callback returns no error.
-		if err == nil {
+		if err == nil && !isCounted[file.Status.Ino] {
+			isCounted[file.Status.Ino] = true
 			byteCount += max(blockBytes, file.Status.Size)
 		}
 		return nil

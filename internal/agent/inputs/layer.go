@@ -2,11 +2,13 @@ package inputs
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	oci "github.com/google/go-containerregistry/pkg/v1"
@@ -17,6 +19,8 @@ import (
 const (
 	whiteoutPrefix = ".wh."
 	opaqueWhiteout = ".wh..wh..opq"
+	// maxRemovalBytes bounds the memory for the names with which one layer removes lower entries.
+	maxRemovalBytes = 128 << 20
 )
 
 // applyLayers extracts the layers of image into a new directory, from the lowest, as layer.md of the OCI image
@@ -31,19 +35,11 @@ func applyLayers(ctx context.Context, archive *os.Root, layers []blob, diffIDs [
 		return err
 	}
 	defer root.Close()
-	// Whatever their order in a layer, replaced symlinks are removed first, then whiteouts apply, and then entries. Each step reads it.
+	// Whatever their order in a layer, its removals apply before its entries. Each step reads it.
 	remover := &extractor{root: root, limit: unpackLimit{limit.maxBytes, func(int64) error { return nil }}}
-	whiteoutReader := &extractor{root: root, limit: remover.limit}
 	writer := &extractor{root: root, limit: limit}
 	for index, layer := range layers {
-		hasWhiteout := false
-		err := remover.readLayer(ctx, archive, layer, diffIDs[index], func(header *tar.Header, _ io.Reader) error {
-			hasWhiteout = hasWhiteout || strings.HasPrefix(path.Base(header.Name), whiteoutPrefix)
-			return removeReplacedSymlink(root, header)
-		})
-		if err == nil && hasWhiteout {
-			err = whiteoutReader.readLayer(ctx, archive, blob{name: layer.name}, diffIDs[index], whiteoutReader.removeHiddenEntries)
-		}
+		err := remover.applyRemovals(ctx, archive, layer, diffIDs[index])
 		if err == nil {
 			err = writer.readLayer(ctx, archive, blob{name: layer.name}, diffIDs[index], writer.extractUnlessWhiteout)
 		}
@@ -66,47 +62,62 @@ func (x *extractor) readLayer(ctx context.Context, archive *os.Root, source blob
 		return err
 	}
 	defer stream.Close()
-	applyResolved := func(header *tar.Header, content io.Reader) (err error) {
-		if header.Name, err = resolveParent(x.root, header.Name); err == nil && header.Typeflag == tar.TypeLink {
-			header.Linkname, err = resolveParent(x.root, cleanEntryName(header.Linkname))
-		}
-		if err != nil {
-			return err
-		}
-		return apply(header, content)
-	}
-	if err := x.readEntries(ctx, verifyDigest(stream, diffID), applyResolved); err != nil {
+	if err := x.readEntries(ctx, verifyDigest(stream, diffID), apply); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, stored)
 	return err
 }
 
-func (x *extractor) extractUnlessWhiteout(header *tar.Header, content io.Reader) error {
-	if strings.HasPrefix(path.Base(header.Name), whiteoutPrefix) {
+func isWhiteout(name string) bool { return strings.HasPrefix(path.Base(name), whiteoutPrefix) }
+
+func (x *extractor) extractUnlessWhiteout(header *tar.Header, content io.Reader) (err error) {
+	if isWhiteout(header.Name) {
 		return nil
+	}
+	if header.Name, err = resolveParent(x.root, header.Name); err == nil && header.Typeflag == tar.TypeLink {
+		header.Linkname, err = resolveParent(x.root, cleanEntryName(header.Linkname))
+	}
+	if err != nil {
+		return err
 	}
 	return x.extractEntry(header, content)
 }
 
-// removeReplacedSymlink removes a lower symlink with the name of header, so that no other name of its layer
-// follows it. A hard link is exempt, since it may name itself as its target.
-func removeReplacedSymlink(root *os.Root, header *tar.Header) error {
-	if _, err := root.Readlink(header.Name); err == nil && header.Typeflag != tar.TypeLink {
-		return root.Remove(header.Name)
+// applyRemovals applies the whiteouts of a layer, and removes the lower symlinks that its entries replace. It
+// goes in order of depth, so that no name of the layer follows a symlink that the layer removes.
+func (x *extractor) applyRemovals(ctx context.Context, archive *os.Root, layer blob, diffID oci.Hash) error {
+	var names []string
+	nameBytes := 0
+	err := x.readLayer(ctx, archive, layer, diffID, func(header *tar.Header, _ io.Reader) error {
+		// A hard link may name itself as its target.
+		if isWhiteout(header.Name) || header.Typeflag != tar.TypeLink && isSymlink(x.root, header.Name) {
+			names, nameBytes = append(names, strings.Clone(header.Name)), nameBytes+len(header.Name)
+		}
+		if nameBytes > maxRemovalBytes {
+			return fmt.Errorf("the paths of its whiteouts and replaced symlinks have more than %d bytes", maxRemovalBytes)
+		}
+		return nil
+	})
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(strings.Count(a, "/"), strings.Count(b, "/")) })
+	for index := 0; err == nil && index < len(names); index++ {
+		err = cmp.Or(x.removeHiddenEntries(names[index]), context.Cause(ctx))
 	}
-	return nil
+	return err
 }
 
-// removeHiddenEntries removes what a whiteout hides of the lower layers.
-func (x *extractor) removeHiddenEntries(header *tar.Header, _ io.Reader) error {
-	directory, baseName := path.Dir(header.Name), path.Base(header.Name)
-	hiddenName, isWhiteout := strings.CutPrefix(baseName, whiteoutPrefix)
-	var err error
+// removeHiddenEntries removes what the whiteout with name hides of the lower layers, or else the symlink with name.
+func (x *extractor) removeHiddenEntries(name string) error {
+	name, err := resolveParent(x.root, name)
+	directory, baseName := path.Dir(name), path.Base(name)
+	hiddenName, hasPrefix := strings.CutPrefix(baseName, whiteoutPrefix)
 	switch {
+	case err != nil:
+	case !hasPrefix && isSymlink(x.root, name):
+		err = x.root.Remove(name)
 	case baseName == opaqueWhiteout:
 		err = x.removeChildren(directory)
-	case isWhiteout && hiddenName != "" && hiddenName != "." && hiddenName != "..":
+	case hasPrefix && hiddenName != "" && hiddenName != "." && hiddenName != "..":
 		err = x.root.RemoveAll(path.Join(directory, hiddenName))
 	}
 	if filetree.IsRemoved(err) {

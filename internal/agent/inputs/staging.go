@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +30,8 @@ type Staging struct {
 	mountPoints *entry
 	// entries has an element for each of the spec's inputs, which is nil until that is staged.
 	entries []*entry
+	// archives has an element for each of the spec's inputs, which is empty unless that is unpacked.
+	archives []measuredArchive
 	// sources has the path in the cache of each staged input.
 	sources       []string
 	receivedBytes atomic.Int64
@@ -44,29 +46,29 @@ func NewStaging(cache *Cache, network Network) *Staging {
 func (s *Staging) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
 
 // Stage completes the input directory, and sets the fields of job that locate its inputs and its image. It
-// continues an earlier call, so it is cheap once that has succeeded.
-func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Job) (err error) {
+// continues an earlier call, so it is cheap once that has succeeded. It unpacks nothing until
+// reserveBytes has accepted the storage that all of the task's archives need, and never more than that.
+func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Job, reserveBytes func(byteCount int64) error) error {
 	inputs := task.Spec.Inputs
 	if s.entries == nil {
-		s.entries, s.sources = make([]*entry, len(inputs)), make([]string, len(inputs))
+		s.entries, s.sources, s.archives = make([]*entry, len(inputs)), make([]string, len(inputs)), make([]measuredArchive, len(inputs))
 	}
-	for first := slices.Index(s.entries, nil); first >= 0; first = slices.Index(s.entries, nil) {
-		sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
-			Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
-		})
-		if err != nil {
-			return err
-		}
-		var fetches errgroup.Group
-		fetches.SetLimit(maxConcurrentFetches)
-		for offset, source := range sources {
-			if index := first + offset; s.entries[index] == nil {
-				fetches.Go(func() error { return s.stageInput(ctx, task, index, source) })
-			}
-		}
-		if err := fetches.Wait(); err != nil {
-			return err
-		}
+	err := s.visitInputs(ctx, task, s.measureInput, func(index int) bool { return isArchive(inputs[index]) && s.archives[index].size == nil })
+	if err != nil {
+		return err
+	}
+	var unpackedBytes int64
+	for _, archive := range s.archives {
+		unpackedBytes += archive.unpackedBytes
+	}
+	if err := reserveBytes(unpackedBytes); err != nil {
+		return err
+	}
+	err = s.visitInputs(ctx, task, s.stageInput, func(index int) bool { return s.entries[index] == nil })
+	if errors.Is(err, errUnderestimated) {
+		return s.Stage(ctx, task, job, reserveBytes)
+	} else if err != nil {
+		return err
 	}
 	job.InputSources, job.InputCacheDirectory = map[string]string{}, s.cache.directory
 	for index, input := range inputs {
@@ -85,6 +87,43 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 	return nil
 }
 
+// inputVisitor works on the input of task with the given index.
+type inputVisitor func(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource) error
+
+// visitInputs locates the inputs that isSelected accepts, and calls visit concurrently for them.
+func (s *Staging) visitInputs(ctx context.Context, task *ledgerpb.Task, visit inputVisitor, isSelected func(index int) bool) error {
+	inputs := task.Spec.Inputs
+	for first := 0; first < len(inputs); {
+		if !isSelected(first) {
+			first++
+			continue
+		}
+		sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
+			Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
+		})
+		if err != nil {
+			return err
+		}
+		var fetches errgroup.Group
+		fetches.SetLimit(maxConcurrentFetches)
+		for offset, source := range sources {
+			if index := first + offset; isSelected(index) {
+				fetches.Go(func() error {
+					if err := visit(ctx, task, index, source); err != nil {
+						return fmt.Errorf("input %q: %w", cmp.Or(inputs[index].Artifact, inputs[index].Task), err)
+					}
+					return nil
+				})
+			}
+		}
+		if err := fetches.Wait(); err != nil {
+			return err
+		}
+		first += len(sources)
+	}
+	return nil
+}
+
 // acquireMountPoints returns an entry that all tasks with the same paths share.
 func (s *Staging) acquireMountPoints(ctx context.Context, inputs []*ledgerpb.Input) (*entry, error) {
 	isDirectory := map[string]bool{}
@@ -99,60 +138,53 @@ func (s *Staging) acquireMountPoints(ctx context.Context, inputs []*ledgerpb.Inp
 
 func isImage(input *ledgerpb.Input) bool { return input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE }
 
-func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource) error {
-	input := task.Spec.Inputs[index]
-	e, contentPath, err := s.acquireInput(ctx, task.Tenant, input, source)
-	if err != nil {
-		return fmt.Errorf("input %q: %w", cmp.Or(input.Artifact, input.Task), err)
-	}
-	s.entries[index], s.sources[index] = e, filepath.Join(e.directory, contentPath)
-	return nil
+func isArchive(input *ledgerpb.Input) bool {
+	return input.Form != ledgerpb.InputForm_INPUT_FORM_AS_STORED
 }
 
-// acquireInput returns the cache entry that holds the input as a job sees it, and its path there.
-func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledgerpb.Input, source *agentpb.InputSource) (*entry, string, error) {
+func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource) (err error) {
+	contentPath := source.Path
+	if isArchive(task.Spec.Inputs[index]) {
+		contentPath = unpackedName
+		s.entries[index], err = s.acquireUnpacked(ctx, task, index, source)
+	} else {
+		s.entries[index], err = s.acquireStored(ctx, task.Tenant, source)
+	}
+	if err == nil {
+		s.sources[index] = filepath.Join(s.entries[index].directory, contentPath)
+	}
+	return err
+}
+
+// acquireStored returns the cache entry that holds an input as it is stored, at source.Path.
+func (s *Staging) acquireStored(ctx context.Context, tenant string, source *agentpb.InputSource) (*entry, error) {
 	key := computeKey(tenant, source)
-	acquireContent := func() (*entry, error) {
-		return s.cache.acquire(ctx, key, func(e *entry) error {
-			if len(source.ResultTree) == 0 {
-				root, err := createRoot(filepath.Join(e.directory, source.Path))
-				if err != nil {
-					return err
-				}
-				return root.Close()
+	return s.cache.acquire(ctx, key, func(e *entry) error {
+		if len(source.ResultTree) == 0 {
+			root, err := createRoot(filepath.Join(e.directory, source.Path))
+			if err != nil {
+				return err
 			}
-			return s.fetchContent(ctx, e, key, source)
-		})
-	}
-	if input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
-		e, err := acquireContent()
-		return e, source.Path, err
-	}
-	e, err := s.cache.acquire(ctx, fmt.Sprint(key, input.Form), func(e *entry) error {
-		archive, err := acquireContent()
-		if err != nil {
-			return err
+			return root.Close()
 		}
-		defer archive.release()
-		if err := e.beginUnpacking(tenant, input.SizeBytes); err != nil {
-			return err
-		}
-		archivePath := filepath.Join(archive.directory, source.Path)
-		limit := unpackLimit{computeUnpackedLimit(input.SizeBytes), e.chargeBytes}
-		if isImage(input) {
-			return markUnusable(ctx, unpackImage(ctx, archivePath, e.directory, limit))
-		}
-		return markUnusable(ctx, unpackArchive(ctx, archivePath, filepath.Join(e.directory, unpackedName), limit))
+		return s.fetchContent(ctx, e, key, source)
 	})
-	return e, unpackedName, err
 }
 
 // Release lets the cache evict the task's inputs. The next Stage starts afresh.
 func (s *Staging) Release() {
-	for _, e := range append(s.entries, s.mountPoints) {
+	releaseEntries(append(s.entries, s.mountPoints)...)
+	for _, archive := range s.archives {
+		releaseEntries(archive.size, archive.stored)
+	}
+	s.entries, s.archives, s.mountPoints = nil, nil, nil
+}
+
+// releaseEntries ignores nil.
+func releaseEntries(entries ...*entry) {
+	for _, e := range entries {
 		if e != nil {
 			e.release()
 		}
 	}
-	s.entries, s.mountPoints = nil, nil
 }

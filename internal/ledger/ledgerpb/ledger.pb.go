@@ -442,7 +442,9 @@ type Spec struct {
 	// What was submitted, once an update has replaced any of these fields.
 	Original *Amendment `protobuf:"bytes,82,opt,name=original,proto3" json:"original,omitempty"`
 	// Counts the replacements of a task's spec.
-	Revision      uint32 `protobuf:"varint,83,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,83,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The storage that an instance needs to unpack its image and directory inputs. 0 until an UnpackingReport sets it.
+	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +685,13 @@ func (x *Spec) GetOriginal() *Amendment {
 func (x *Spec) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Spec) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
 	}
 	return 0
 }
@@ -2599,6 +2608,8 @@ type Move struct {
 	Reason    v1.ReasonCode `protobuf:"varint,8,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
 	// If nonzero, the job is paused by this time even if Spec.stop_grace_period has not passed.
 	GraceDeadline int64 `protobuf:"varint,9,opt,name=grace_deadline,json=graceDeadline,proto3" json:"grace_deadline,omitempty"`
+	// The source is failing, so the handoff does not wait until the target has staged the task's inputs.
+	SkipsStaging  bool `protobuf:"varint,150,opt,name=skips_staging,json=skipsStaging,proto3" json:"skips_staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2705,13 @@ func (x *Move) GetGraceDeadline() int64 {
 		return x.GraceDeadline
 	}
 	return 0
+}
+
+func (x *Move) GetSkipsStaging() bool {
+	if x != nil {
+		return x.SkipsStaging
+	}
+	return false
 }
 
 // Object is replicated data in the cells' chunk stores: the checkpoint or
@@ -3444,10 +3462,8 @@ type Agent struct {
 	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
 	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
 	ProtocolVersion uint32 `protobuf:"varint,90,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	// Set by a StorageReport: the unpacked images and directories that jobs use, which no object reserves.
-	UnpackedBytes int64 `protobuf:"varint,100,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
@@ -3553,13 +3569,6 @@ func (x *Agent) GetSupportsRecoveryPoints() bool {
 func (x *Agent) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
-	}
-	return 0
-}
-
-func (x *Agent) GetUnpackedBytes() int64 {
-	if x != nil {
-		return x.UnpackedBytes
 	}
 	return 0
 }
@@ -4403,7 +4412,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
-	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xd2\t\n" +
+	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xfa\t\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -4439,7 +4448,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bpipeline\x18P \x01(\v2\x16.umbra.ledger.PipelineR\bpipeline\x12,\n" +
 	"\x05array\x18Q \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x123\n" +
 	"\boriginal\x18R \x01(\v2\x17.umbra.ledger.AmendmentR\boriginal\x12\x1a\n" +
-	"\brevision\x18S \x01(\rR\brevision\x1a9\n" +
+	"\brevision\x18S \x01(\rR\brevision\x12&\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
@@ -4640,7 +4650,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xbf\x02\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xe5\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -4652,7 +4662,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
-	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xbf\x04\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\x12$\n" +
+	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\"\xbf\x04\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -4724,7 +4735,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd0\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xaf\x03\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4737,8 +4748,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
-	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\x12%\n" +
-	"\x0eunpacked_bytes\x18d \x01(\x03R\runpackedBytes\"\x93\b\n" +
+	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersionJ\x04\bd\x10e\"\x93\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

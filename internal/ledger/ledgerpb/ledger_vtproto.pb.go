@@ -208,6 +208,13 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -2195,6 +2202,18 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsStaging {
+		i--
+		if m.SkipsStaging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.GraceDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceDeadline))
 		i--
@@ -2964,13 +2983,6 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.UnpackedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -3874,6 +3886,9 @@ func (m *Spec) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.UnpackedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4609,6 +4624,9 @@ func (m *Move) SizeVT() (n int) {
 	if m.GraceDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GraceDeadline))
 	}
+	if m.SkipsStaging {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4912,9 +4930,6 @@ func (m *Agent) SizeVT() (n int) {
 	}
 	if m.ProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
-	}
-	if m.UnpackedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6465,6 +6480,25 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpackedBytes", wireType)
+			}
+			m.UnpackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpackedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11184,6 +11218,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsStaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsStaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13208,25 +13262,6 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnpackedBytes", wireType)
-			}
-			m.UnpackedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnpackedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -174,7 +174,7 @@ type Report struct {
 	//	*Report_Inventory
 	//	*Report_Sensor
 	//	*Report_Disk
-	//	*Report_Storage
+	//	*Report_Unpacking
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
@@ -308,10 +308,10 @@ func (x *Report) GetDisk() *DiskReport {
 	return nil
 }
 
-func (x *Report) GetStorage() *StorageReport {
+func (x *Report) GetUnpacking() *UnpackingReport {
 	if x != nil {
-		if x, ok := x.Kind.(*Report_Storage); ok {
-			return x.Storage
+		if x, ok := x.Kind.(*Report_Unpacking); ok {
+			return x.Unpacking
 		}
 	}
 	return nil
@@ -384,8 +384,8 @@ type Report_Disk struct {
 	Disk *DiskReport `protobuf:"bytes,40,opt,name=disk,proto3,oneof"`
 }
 
-type Report_Storage struct {
-	Storage *StorageReport `protobuf:"bytes,100,opt,name=storage,proto3,oneof"`
+type Report_Unpacking struct {
+	Unpacking *UnpackingReport `protobuf:"bytes,150,opt,name=unpacking,proto3,oneof"`
 }
 
 type Report_RestoreWait struct {
@@ -418,7 +418,7 @@ func (*Report_Sensor) isReport_Kind() {}
 
 func (*Report_Disk) isReport_Kind() {}
 
-func (*Report_Storage) isReport_Kind() {}
+func (*Report_Unpacking) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
 
@@ -563,28 +563,30 @@ func (x *DiskReport) GetFault() string {
 	return ""
 }
 
-// StorageReport changes Agent.unpacked_bytes.
-type StorageReport struct {
+// UnpackingReport asks to raise Spec.unpacked_bytes for an instance that has not started. The planner does so, and fences the
+// instance if its cell lacks that storage. A refusal means that the shard, which is being upgraded, reserves no such storage.
+type UnpackingReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnpackedBytes int64                  `protobuf:"varint,1,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	UnpackedBytes int64                  `protobuf:"varint,2,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StorageReport) Reset() {
-	*x = StorageReport{}
+func (x *UnpackingReport) Reset() {
+	*x = UnpackingReport{}
 	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StorageReport) String() string {
+func (x *UnpackingReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StorageReport) ProtoMessage() {}
+func (*UnpackingReport) ProtoMessage() {}
 
-func (x *StorageReport) ProtoReflect() protoreflect.Message {
+func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -596,12 +598,19 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
-func (*StorageReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
+func (*UnpackingReport) Descriptor() ([]byte, []int) {
 	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *StorageReport) GetUnpackedBytes() int64 {
+func (x *UnpackingReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *UnpackingReport) GetUnpackedBytes() int64 {
 	if x != nil {
 		return x.UnpackedBytes
 	}
@@ -785,8 +794,6 @@ type CheckpointReport struct {
 	TransferredBytes int64 `protobuf:"varint,5,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Asks only to record a recovery point. A handoff becomes one if its chain is too short for an acknowledgement.
 	IsRecoveryPoint bool `protobuf:"varint,60,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
-	// Why the target of the move could not stage the task's inputs; empty if it could.
-	InputRefusal string `protobuf:"bytes,61,opt,name=input_refusal,json=inputRefusal,proto3" json:"input_refusal,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -863,13 +870,6 @@ func (x *CheckpointReport) GetIsRecoveryPoint() bool {
 		return x.IsRecoveryPoint
 	}
 	return false
-}
-
-func (x *CheckpointReport) GetInputRefusal() string {
-	if x != nil {
-		return x.InputRefusal
-	}
-	return ""
 }
 
 func (x *CheckpointReport) GetUsage() *Usage {
@@ -1787,7 +1787,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbb\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1800,8 +1800,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
 	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
 	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
-	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x127\n" +
-	"\astorage\x18d \x01(\v2\x1b.umbra.ledger.StorageReportH\x00R\astorage\x12D\n" +
+	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x12>\n" +
+	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEndB\x06\n" +
@@ -1812,9 +1812,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
-	"\x05fault\x18\x01 \x01(\tR\x05fault\"6\n" +
-	"\rStorageReport\x12%\n" +
-	"\x0eunpacked_bytes\x18\x01 \x01(\x03R\runpackedBytes\"\"\n" +
+	"\x05fault\x18\x01 \x01(\tR\x05fault\"l\n" +
+	"\x0fUnpackingReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12%\n" +
+	"\x0eunpacked_bytes\x18\x02 \x01(\x03R\runpackedBytes\"\"\n" +
 	"\fSensorReport\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
@@ -1823,7 +1824,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"3\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xff\x02\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xda\x02\n" +
 	"\x10CheckpointReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x128\n" +
 	"\n" +
@@ -1832,8 +1833,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\breceipts\x18\x03 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12!\n" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
-	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12#\n" +
-	"\rinput_refusal\x18= \x01(\tR\finputRefusal\x12)\n" +
+	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xf8\x03\n" +
 	"\n" +
 	"ExitReport\x122\n" +
@@ -1932,7 +1932,7 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*JobEndReport)(nil),         // 3: umbra.ledger.JobEndReport
 	(*RestoreWaitReport)(nil),    // 4: umbra.ledger.RestoreWaitReport
 	(*DiskReport)(nil),           // 5: umbra.ledger.DiskReport
-	(*StorageReport)(nil),        // 6: umbra.ledger.StorageReport
+	(*UnpackingReport)(nil),      // 6: umbra.ledger.UnpackingReport
 	(*SensorReport)(nil),         // 7: umbra.ledger.SensorReport
 	(*ProgressReport)(nil),       // 8: umbra.ledger.ProgressReport
 	(*Receipt)(nil),              // 9: umbra.ledger.Receipt
@@ -1970,41 +1970,42 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	16, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
 	7,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
 	5,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	6,  // 11: umbra.ledger.Report.storage:type_name -> umbra.ledger.StorageReport
+	6,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
 	4,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
 	12, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
 	3,  // 14: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
 	1,  // 15: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 16: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 17: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 18: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	24, // 19: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	9,  // 20: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	25, // 21: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 22: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	24, // 23: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	9,  // 24: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	26, // 25: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	25, // 26: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 27: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 28: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	19, // 29: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	27, // 30: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	18, // 31: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	28, // 32: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	17, // 33: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	29, // 34: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	24, // 35: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 36: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	22, // 37: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	24, // 38: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 39: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	30, // 40: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	1,  // 17: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 18: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 19: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	24, // 20: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	9,  // 21: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	25, // 22: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 23: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	24, // 24: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	9,  // 25: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	26, // 26: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	25, // 27: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 28: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 29: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	19, // 30: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	27, // 31: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	18, // 32: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	28, // 33: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	17, // 34: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	29, // 35: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	24, // 36: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 37: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	22, // 38: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	24, // 39: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 40: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	30, // 41: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2023,7 +2024,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Inventory)(nil),
 		(*Report_Sensor)(nil),
 		(*Report_Disk)(nil),
-		(*Report_Storage)(nil),
+		(*Report_Unpacking)(nil),
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),

@@ -40,12 +40,9 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	}
 	m.heartbeats[record.Name] = now
 	previous, agent := record.Agent, registration.Agent
-	if previous.GetSensorLost() || previous.GetUnpackedBytes() > 0 { // Only reports change these.
+	if previous.GetSensorLost() { // Only a report changes it.
 		agent = proto.CloneOf(agent)
 		agent.SensorLost = previous.SensorLost
-		if agent.BootId == previous.BootId {
-			agent.UnpackedBytes = previous.UnpackedBytes
-		}
 	}
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
@@ -111,11 +108,6 @@ func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec) bool {
 // RecordSensorLoss commits whether the cell's agent lacks its sensor.
 func (m *Monitor) RecordSensorLoss(now int64, cellName string, isLost bool) *ledgerpb.Result {
 	return m.updateAgent(now, cellName, func(agent *ledgerpb.Agent) { agent.SensorLost = isLost })
-}
-
-// RecordUnpackedBytes commits the storage that unpacked inputs take on the cell.
-func (m *Monitor) RecordUnpackedBytes(now int64, cellName string, byteCount int64) *ledgerpb.Result {
-	return m.updateAgent(now, cellName, func(agent *ledgerpb.Agent) { agent.UnpackedBytes = min(max(0, byteCount), agent.StorageBytes) })
 }
 
 // updateAgent applies update to a copy of the record of the cell's agent, and commits that if it differs.

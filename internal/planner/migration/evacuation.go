@@ -19,6 +19,7 @@ const holderWaitFactor = 3
 
 // evacuateCell re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
+	m.expediteMoves(now, cell)
 	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
 		return
 	}

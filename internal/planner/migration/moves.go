@@ -68,7 +68,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
 	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
-	task.Move = move
+	task.Move, move.SkipsStaging = move, m.mustSkipStaging(task)
 	if target.Cell != nil {
 		move.Target, move.Reservation = target.Cell.Record.Name, target.Profile
 	}
@@ -122,6 +122,26 @@ func (m *Manager) mayShortenChain(task *ledgerpb.Task, receiver string) bool {
 
 func (m *Manager) isFailing(cellName string) bool {
 	return m.state.Cell(cellName).Record.Telemetry.GetDegraded()
+}
+
+// mustSkipStaging returns the Move.SkipsStaging of a move of task.
+func (m *Manager) mustSkipStaging(task *ledgerpb.Task) bool {
+	return len(task.Spec.Inputs) > 0 && m.isFailing(task.Cell)
+}
+
+// expediteMoves sets SkipsStaging in the moves that began before cell was failing.
+func (m *Manager) expediteMoves(now int64, cell *ledger.Cell) {
+	if cell.MoveCount == 0 || !m.isFailing(cell.Name) {
+		return
+	}
+	for _, old := range slices.Collect(cell.StartedTasks) {
+		if old.Move != nil && !old.Move.SkipsStaging && m.mustSkipStaging(old) {
+			task := lifecycle.CopyTask(old)
+			task.Move = ledger.CopyMessage(old.Move)
+			task.Move.SkipsStaging = true
+			_ = m.committer.CommitTasks(now, task)
+		}
+	}
 }
 
 // chooseFirstReceiver returns the target of the task's move, or else the best cell to save its state on, or "".

@@ -124,7 +124,12 @@ func (m *Manager) HasStorageForPoints(task *ledgerpb.Task, cellName string) bool
 	if missingBytes == 0 {
 		return true
 	}
-	hasRoom := func(name string, byteCount int64) bool { return m.state.Cell(name).GetVacancy().Storage >= byteCount }
+	hasRoom := func(name string, byteCount int64) bool {
+		if old := m.state.Task(task.Id); name == cellName && (!ledger.IsStarted(old) || name != old.Cell && name != old.Move.GetTarget()) {
+			byteCount += task.Spec.UnpackedBytes
+		}
+		return m.state.Cell(name).GetVacancy().Storage >= byteCount
+	}
 	return (ledger.FindReplica(object, cellName) != nil || hasRoom(cellName, object.GetReservedBytes()+missingBytes)) &&
 		!slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool { return !hasRoom(replica.Cell, missingBytes) })
 }

@@ -79,7 +79,7 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, now int64, withTi
 	cell.SlowedJobCount = summary.SlowedJobCount
 	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
 	cell.PlatformRiskWattHours = float64(summary.PlatformRiskWork) / microjoulesPerWattHour
-	cell.ReservedStorageBytes = summary.ReservedStorage + summary.Record.Agent.GetUnpackedBytes()
+	cell.ReservedStorageBytes = summary.ReservedStorage
 	for index, step := range summary.Timeline {
 		converted := toAPITimelineStep(summary.Record, step, max(step.Start, now))
 		if index == 0 {

@@ -1,0 +1,51 @@
+package core
+
+import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+
+// unpackingRequest asks the planner for the storage in which a starting instance unpacks its inputs.
+type unpackingRequest struct {
+	byteCount    int64
+	reportNumber uint64
+	// reportAt is the earliest time of the next report.
+	reportAt int64
+	// isUnsupported is set if the shard, which is being upgraded, reserves no such storage.
+	isUnsupported bool
+}
+
+// RequestUnpackedBytes asks for a Spec.UnpackedBytes of at least byteCount, on behalf of a starting instance.
+func (c *Cell) RequestUnpackedBytes(taskID, epoch uint64, byteCount int64) {
+	if j := c.wakeJob(taskID); j != nil && j.epoch == epoch {
+		j.unpacking = unpackingRequest{byteCount: byteCount}
+	}
+}
+
+// MayUnpack reports whether the instance may use the storage of its last RequestUnpackedBytes.
+func (c *Cell) MayUnpack(taskID, epoch uint64) bool {
+	j := c.findJob(taskID)
+	return j != nil && j.epoch == epoch && c.isCurrent(j) && !j.lacksUnpackedBytes()
+}
+
+func (j *job) lacksUnpackedBytes() bool {
+	return j.task.Spec.UnpackedBytes < j.unpacking.byteCount && !j.unpacking.isUnsupported
+}
+
+func (c *Cell) reportUnpacking(j *job) {
+	if !j.lacksUnpackedBytes() || !c.isSynchronized || !c.isDue(j, j.unpacking.reportAt) {
+		return
+	}
+	report := &ledgerpb.UnpackingReport{Instance: j.getInstance(), UnpackedBytes: j.unpacking.byteCount}
+	j.unpacking.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Unpacking{Unpacking: report}})
+	j.unpacking.reportAt = c.now + reportTimeout
+	j.wakeBy(j.unpacking.reportAt)
+}
+
+// applyUnpackingRefusal reports whether an instance awaited the result of the report with number.
+func (c *Cell) applyUnpackingRefusal(number uint64) bool {
+	for _, j := range c.jobs.all {
+		if j.unpacking.reportNumber == number {
+			j.unpacking.isUnsupported = true
+			return true
+		}
+	}
+	return false
+}

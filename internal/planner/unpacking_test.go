@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func newUnpackingCommand(task *pb.Task, unpackedBytes int64) *pb.Command {
+	report := &pb.UnpackingReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}, UnpackedBytes: unpackedBytes}
+	return &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Unpacking{Unpacking: report}}}}
+}
+
+func TestUnpackedInputsAreReservedOnlyOnTheCellOfTheirInstance(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	spec := s.newSpec(10, minute, hour, asProgramWithState(1000))
+	task := s.execute(newSubmitCommand("job", spec)).Task
+
+	s.execute(newUnpackingCommand(task, cellStorage/2))
+
+	for cell := range s.state.Cells("") {
+		expected := int64(2000)
+		if cell.Name == task.Cell {
+			expected += cellStorage / 2
+		}
+		expectEqual(t, "storage of "+cell.Name, cell.ReservedStorage, expected)
+	}
+	expectEqual(t, "epoch in the answer to a retry", s.execute(newSubmitCommand("job", spec)).Task.Epoch, 1)
+	s.checkTimelines()
+	s.cancel("job")
+	expectEqual(t, "storage after the task", s.state.Cell(task.Cell).ReservedStorage, 0)
+}
+
+func TestTasksThatFillTheStorageUnpackTheirInputsInTurns(t *testing.T) {
+	const taskCount = 20
+	s := newTestShard(t, 3, 1)
+	getRequestID := func(index int) string { return fmt.Sprintf("tenant%d/job", index%taskCount) }
+	for index := range taskCount {
+		s.submit(getRequestID(index), 10, 2*second, hour, asProgramWithState(cellStorage/16))
+	}
+	for index := range 100 * taskCount {
+		if task := s.tasks[getRequestID(index)]; ledger.IsStarted(task) {
+			s.execute(newUnpackingCommand(task, cellStorage/2))
+			if vacancy := s.state.Cell(task.Cell).GetVacancy(); vacancy.Storage < 0 {
+				t.Fatalf("vacancy of %s = %v", task.Cell, vacancy)
+			}
+		}
+		s.advance(second / taskCount)
+	}
+	for index := range taskCount {
+		s.expectStatus(getRequestID(index), pb.Status_STATUS_SUCCEEDED)
+	}
+}
+
+func TestTaskWhoseInputsNoCellCanUnpackIsRejected(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.execute(newUnpackingCommand(s.submit("job", 10, minute, hour, asProgramWithState(1000)), cellStorage))
+	s.expectDecision("job", rejected, "EXCEEDS_CELL_CAPACITY")
+}
+
+func TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs(t *testing.T) {
+	s := newTestShard(t, 4, 1)
+	task := s.submit("job", 10, 10*minute, hour, asProgramWithState(1000))
+	s.execute(newUnpackingCommand(task, cellStorage/2))
+	resizeOtherCells := func(storageBytes int64) {
+		for index := range 4 {
+			if name := fmt.Sprintf("p%d-c0", index); name != task.Cell {
+				s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: storageBytes, ProtocolVersion: ledger.AgentProtocol})
+			}
+		}
+	}
+	resizeOtherCells(cellStorage / 4)
+
+	s.setDraining(task.Cell, true)
+	s.advance(5 * second)
+	expectEqual(t, "revision without a target", s.tasks["job"].Revision, task.Revision+1)
+
+	resizeOtherCells(cellStorage)
+	s.advance(5 * second)
+	if moved := s.tasks["job"]; moved.Move == nil && moved.MoveCount == 0 {
+		t.Errorf("task = %v, expected a move", moved)
+	}
+}
+
+func TestUnpackedBytesNeedVersion3(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.planner.SetVersion3Check(func() bool { return false })
+	s.expectRefusal(newUnpackingCommand(s.submit("job", 10, minute, hour, asProgramWithState(1000)), 1), pb.Refusal_REFUSAL_UNKNOWN_COMMAND, "version 3")
+}
