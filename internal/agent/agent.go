@@ -134,16 +134,12 @@ func Run(ctx context.Context, config Config) error {
 	if a.metrics, err = newMetrics(a); err != nil {
 		return err
 	}
-	if err := a.loadHistory(); err != nil {
-		a.Logger.Warn("history of the previous process not loaded", "error", err)
-	}
 	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
 	a.goroutines.Go(a.lease.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
-	a.goroutines.Go(a.runHistorySaver)
 	if a.AwaitEngine != nil {
 		a.goroutines.Go(a.registerLateEngine)
 	}

@@ -10,13 +10,14 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
-	// historyFileName has a length-delimited Report with each cell's core.Cell.ExportHistory.
+	// historyFileName has a length-delimited SessionRequest for each cell, with its shard and its core.Cell.ExportHistory.
 	historyFileName     = "history-v1"
 	historySaveInterval = 10 * time.Second
 )
@@ -40,12 +41,10 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	var content bytes.Buffer
 	for _, c := range a.cells {
 		c.mutex.Lock()
-		if c.session != nil {
-			c.core.RecordShardCellCount(c.session.shardCellCount.Load())
-		}
-		history := c.core.ExportHistory()
+		c.core.RecordShardCellCount(c.session.shardCellCount.Load())
+		report := &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: c.core.ExportHistory()}}
 		c.mutex.Unlock()
-		if _, err := protodelim.MarshalTo(&content, &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: history}}); err != nil {
+		if _, err := protodelim.MarshalTo(&content, &agentpb.SessionRequest{Shard: c.session.shard, Reports: []*agentpb.NumberedReport{{Report: report}}}); err != nil {
 			return err
 		}
 	}
@@ -60,7 +59,7 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	return err
 }
 
-// loadHistory reads the file of saveHistory, if there is one. It precedes the cells' sessions.
+// loadHistory reads the file of saveHistory, if there is one. The cells have their sessions, which do not run yet.
 func (a *agent) loadHistory() error {
 	path := filepath.Join(a.DataDirectory, historyFileName)
 	content, err := os.ReadFile(path)
@@ -68,12 +67,15 @@ func (a *agent) loadHistory() error {
 		return nil
 	}
 	for reader := bytes.NewReader(content); err == nil && reader.Len() > 0; {
-		report := &ledgerpb.Report{}
-		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, report)
-		if c := a.cellsByName[report.Cell]; err == nil && c != nil {
-			c.mutex.Lock()
-			c.core.ImportHistory(report.GetInventory())
-			c.mutex.Unlock()
+		entry := &agentpb.SessionRequest{}
+		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, entry)
+		for _, numbered := range entry.Reports {
+			// Another shard issues the same task ids.
+			if c := a.cellsByName[numbered.Report.GetCell()]; err == nil && c != nil && c.session.shard == entry.Shard {
+				c.mutex.Lock()
+				c.core.ImportHistory(numbered.Report.GetInventory())
+				c.mutex.Unlock()
+			}
 		}
 	}
 	return err

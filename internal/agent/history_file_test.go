@@ -12,20 +12,24 @@ import (
 
 func TestHistoryOutlastsARestart(t *testing.T) {
 	dataDirectory := t.TempDir()
-	newProcess := func() *agent {
-		c := &cell{name: "p0-c0", core: core.NewCell(core.Config{}, nil)}
+	newProcess := func(shard uint32) *agent {
+		c := &cell{name: "p0-c0", session: &session{shard: shard}, core: core.NewCell(core.Config{}, nil)}
 		return &agent{Config: Config{DataDirectory: dataDirectory}, cells: []*cell{c}, cellsByName: map[string]*cell{c.name: c}}
 	}
 	expected := &ledgerpb.InventoryReport{
 		Notices: []*ledgerpb.TaskNotice{{TaskId: 1}}, PreviousRecord: &ledgerpb.Cell{Name: "p0-c0"}, PreviousCellCount: 3,
 		DiscardedInstances: []*ledgerpb.DiscardedInstance{{TaskId: 2, Epoch: 1}},
 	}
-	first, second := newProcess(), newProcess()
+	first, second, reassigned := newProcess(1), newProcess(1), newProcess(0)
 	first.cells[0].core.ImportHistory(expected)
 
 	require.NoError(t, first.saveHistory(new([32]byte)))
 	require.NoError(t, second.loadHistory())
+	require.NoError(t, reassigned.loadHistory())
 
+	if actual := reassigned.cells[0].core.ExportHistory(); proto.Size(actual) > 0 {
+		t.Errorf("history in another shard = %v, expected none", actual)
+	}
 	if actual := second.cells[0].core.ExportHistory(); !proto.Equal(actual, expected) {
 		t.Errorf("history = %v, expected %v", actual, expected)
 	}

@@ -101,6 +101,10 @@ func (a *agent) startSessions() {
 		s.cells = append(s.cells, c)
 		c.applyInput(func(int64) { c.session = s })
 	}
+	if err := a.loadHistory(); err != nil {
+		a.Logger.Warn("history of the previous process not loaded", "error", err)
+	}
+	a.goroutines.Go(a.runHistorySaver)
 	for _, s := range sessions {
 		s.reconnector = newReconnector(a.chooseServer, len(s.cells))
 		a.goroutines.Go(s.run)
