@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -139,9 +140,23 @@ func (p *Planner) isInDrainLead(time int64, cell *ledger.Cell, window *ledgerpb.
 	return false
 }
 
-// estimateTransferStart returns when the cell's data must begin to leave it before window.
+// estimateTransferStart returns when the cell's data must begin to leave it before window. The cells
+// of a platform share its backplane, so the drains for the same or later windows must fit after that too.
 func (p *Planner) estimateTransferStart(cell *ledger.Cell, window *ledgerpb.MaintenanceWindow) int64 {
-	return window.Start - minDrainLead - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
+	bytesByStart := map[int64]int64{window.Start: cell.ReservedStorage}
+	platformCells := p.replicas.FindPlatformOf(cell.Name).Cells
+	p.committer.AddCost(int64(len(platformCells) / 16))
+	for _, other := range platformCells {
+		index := slices.IndexFunc(other.Record.MaintenanceWindows, func(next *ledgerpb.MaintenanceWindow) bool { return next.Start >= window.Start })
+		if other != cell && index >= 0 {
+			bytesByStart[other.Record.MaintenanceWindows[index].Start] += other.ReservedStorage
+		}
+	}
+	transferStart := int64(Never)
+	for _, start := range slices.Backward(slices.Sorted(maps.Keys(bytesByStart))) {
+		transferStart = min(transferStart, start) - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, bytesByStart[start])
+	}
+	return transferStart - minDrainLead
 }
 
 // isStopSignalDue reports whether the task occupies cell beyond transferStart, and has at most its grace period from time until then.

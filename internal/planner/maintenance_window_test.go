@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -51,4 +52,19 @@ func TestWindowStartsInADrainThatWasNotKnownAtItsReservation(t *testing.T) {
 	s.advance(25 * second)
 	expectEqual(t, "draining", s.state.Cell("p0-c0").Record.Draining, true)
 	s.expectFirstInstanceRunning("task")
+}
+
+func TestDrainLeadCountsTheCellsThatShareTheBackplane(t *testing.T) {
+	const cellCount, stateBytes, wireTime = 16, 50_000_000, 4 * second
+	const notice = 2 * cellCount * wireTime
+	s := newTestShard(t, 3, cellCount)
+	for index := range int64(cellCount) {
+		cell := fmt.Sprint("p0-c", index)
+		s.submit(cell, 100, hour, 10*hour, onCell(cell), func(spec *pb.Spec) { spec.StateBytes = stateBytes })
+	}
+	for index := range int64(cellCount) {
+		s.scheduleMaintenance(fmt.Sprint("p0-c", index), notice+index, minute)
+	}
+	s.advance(notice - cellCount*wireTime)
+	expectEqual(t, "draining", s.state.Cell("p0-c0").Record.Draining, true)
 }
