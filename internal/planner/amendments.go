@@ -56,7 +56,8 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {
 		return refuseAmendment(task, "max_duration is less than the %v that it has been granted", time.Duration(max(spec.Duration, grantedTime))*time.Millisecond)
 	}
-	if cause, isExceeded := p.checkQuotaSize(task); isExceeded {
+	// A lower quota revokes nothing, so it binds no task that has started.
+	if cause, isExceeded := p.checkQuotaSize(task); isExceeded && (task.StartedAt == 0 || cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
 		return refuseAmendment(task, "it would be rejected with %s", cause.Reason)
 	}
 	return nil
