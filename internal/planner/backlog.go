@@ -434,6 +434,7 @@ func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
 		p.setTier(w, old, p.findWaiterTier(old, w.owner, w), nominee.start.isSelected())
 	}
 	p.scheduleRetry(now, w, old)
+	p.awaitQuotaSaves(now, old, nominee.quotaSaves)
 }
 
 // commitRetry commits tasks, which replace the waiter of old.

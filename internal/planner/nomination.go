@@ -20,6 +20,8 @@ type nomination struct {
 	cause   lifecycle.Cause
 	// start is the estimate for a task that must wait, or 0 if there is no basis for one.
 	start estimate
+	// quotaSaves holds the jobs that must save their state before the task takes their quota.
+	quotaSaves []*ledgerpb.Task
 }
 
 // checkPolicy returns why the task may not get a reservation now, whatever is free.
@@ -59,6 +61,9 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 	}
 	if quotaVictims := p.listQuotaVictims(now, task, owner); quotaVictims != nil {
 		if nominee := p.nominateForTarget(now, task, owner); nominee.cell != nil {
+			if saves := p.listQuotaSaves(now, task, quotaVictims); len(saves) > 0 {
+				return nomination{cause: cause, start: estimate(now + p.estimateSaveTime(saves[0])), quotaSaves: saves}
+			}
 			nominee.victims = mergeRevisions(quotaVictims, nominee.victims)
 			return nominee
 		}

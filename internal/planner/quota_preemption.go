@@ -21,7 +21,7 @@ const maxQuotaVictims = ledger.MaxTasksPerCell
 // quotaHolder is what the choice of a victim compares of a task that holds quota.
 type quotaHolder struct {
 	id uint64
-	// order is lower for a better victim: a lower priority, then no instance, then one that may be suspended.
+	// order is lower for a better victim: one that is already saving its state, then a lower priority, then no instance, then one that may be suspended.
 	order                       int
 	startedAt, end, power, work int64
 }
@@ -33,7 +33,7 @@ func (a quotaHolder) precedes(b quotaHolder) bool {
 
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil {
+	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
 		return
 	}
 	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, lifecycle.GetReservationEnd(task), task.Spec.Power, computeQuotaWork(task)}
@@ -42,6 +42,9 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	}
 	if ledger.IsStarted(task) && task.Spec.ForbidSuspension {
 		item.order++
+	}
+	if task.Move != nil {
+		item.order = 0
 	}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
@@ -114,6 +117,9 @@ func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemptionLev
 		return nil, !isBlocked
 	}
 	victims := p.listQuotaVictims(now, task, owner)
+	if len(p.listQuotaSaves(now, task, victims)) > 0 {
+		return nil, false
+	}
 	return victims, victims != nil
 }
 
