@@ -123,6 +123,8 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 		switch {
 		case window.Reserved:
 			rows.addField("Window", strings.TrimSuffix("reserved on "+decision.Cell, " on "))
+		case decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED || decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES:
+			rows.addField("Window", "until the deadline; part of the work has no reservation")
 		case window.Unlikely:
 			rows.addField("Window", "the last that meets the deadline; the task is unlikely to run")
 		default:

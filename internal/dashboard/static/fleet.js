@@ -59,7 +59,7 @@ export function createAttentionList({ cells }, route) {
   const affected = listCellsBySeverity(cells), first = route.page > 0 && route.page < affected.length ? Number(route.page) : 0, end = first + PAGE_CELL_COUNT;
   return createCard(
     createHeading("Cells that need attention", first > 0 && createLink({ page: "" }, "First page"), end < affected.length && createLink({ page: end }, "Next page")),
-    createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits."));
+    createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits. Forecast cuts are not listed."));
 }
 
 export async function loadSlowedJobs({ cells }) {

@@ -109,7 +109,8 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Labels: Object.entries(spec.labels ?? {}).map((pair) => pair.join("=")).join(", "),
       Deadline: formatTime(spec.deadline),
       Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision) : formatTime(task.startedAt),
-      Finish: !isUnreachable && formatTime(task.finishedAt ?? outlook?.window?.end),
+      Finish: !isUnreachable && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved
+        ? "Not planned: part of its work has no reservation" : formatTime(task.finishedAt ?? outlook?.window?.end)),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
       "Moving to": task.move?.targetCell,
       Checkpoint: describeCheckpoint(task, holders),

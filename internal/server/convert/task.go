@@ -95,7 +95,7 @@ func ComputeState(task *ledgerpb.Task, now int64) umbrav1.TaskState {
 		return umbrav1.TaskState(slices.Index(statusByState[:], task.Status))
 	case task.Move != nil:
 		return umbrav1.TaskState_TASK_STATE_MOVING
-	case ledger.FindSegment(task.Reservation, now).GetPower() > 0:
+	case task.HasJobEnded, ledger.FindSegment(task.Reservation, now).GetPower() > 0:
 		return umbrav1.TaskState_TASK_STATE_RUNNING
 	default:
 		return umbrav1.TaskState_TASK_STATE_SUSPENDED
