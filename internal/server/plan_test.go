@@ -3,6 +3,9 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -21,6 +24,24 @@ func TestPlanFindsAFinishedDependencyOnTheShardOfItsGroup(t *testing.T) {
 		planned := require.Value(c.tenant.Tasks.PlanTask(ctx, &umbrav1.PlanTaskRequest{Spec: newMemberRequest(group, "", group).Spec}))
 		if code := planned.Decision.Reason.Code; code != umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED {
 			t.Errorf("reason of the plan in %s = %v, expected DEPENDENCY_FAILED", group, code)
+		}
+	}
+}
+
+func TestPlanHasTheOutcomeOfTheShardThatDecidesTheSubmission(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	// Only shard 1 has a cell that is large enough.
+	require.Value(c.operator.Telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{Incarnation: 1, Sequence: 1, ValidUntil: timestamppb.New(time.Now().Add(time.Hour)),
+		Cells: []*umbrav1.CellTelemetry{{Cell: "p1-c2", Platform: "p1", PowerLimitWatts: 9000, HeatLimitWatts: 9000, RatedPowerWatts: 9000, RatedHeatWatts: 9000}}}))
+	for index := range 20 {
+		spec := newTestSpec(5000)
+		spec.Group = fmt.Sprint("group", index)
+
+		planned := require.Value(c.tenant.Tasks.PlanTask(ctx, &umbrav1.PlanTaskRequest{Spec: spec})).Decision
+
+		if decided := require.Value(c.tenant.Submit(ctx, spec.Group, spec)).Decision; planned.Outcome != decided.Outcome {
+			t.Errorf("the plan for %s is %v, and the decision %v", spec.Group, planned.Outcome, decided.Outcome)
 		}
 	}
 }

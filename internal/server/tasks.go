@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
-	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -42,16 +41,7 @@ func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskReq
 	if err := s.measureInputs(ctx, tenant, spec); err != nil {
 		return nil, err
 	}
-	var shard uint32
-	if eligible := submission.ListEligibleShards(s.loadView(), spec); len(eligible) > 0 {
-		shard, _ = s.submissions.SelectShard(eligible, spec.MinPower)
-	}
-	if group := spec.Pipeline.GetGroup(); group != "" {
-		if shard, err = s.submissions.FindGroupShard(ctx, tenant, group, shard); err != nil {
-			return nil, err
-		}
-	}
-	result, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
+	result, err := s.submissions.PlanSubmission(ctx, &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec})
 	if err != nil {
 		return nil, err
 	}

@@ -181,7 +181,7 @@ func describeCycle(members []*Entry, cycle []int) error {
 
 // findGroupOwner returns the shard that decides the group of members, which it chooses for a new group.
 func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, error) {
-	current, first := r.LoadView(), members[0].Command
+	first := members[0].Command
 	group := groupName{first.Tenant, first.Spec.Pipeline.Group}
 	var deadline int64
 	for _, entry := range members {
@@ -190,6 +190,18 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 	if pointer := r.groups.get(group); pointer != nil && ledger.CoversDeadline(pointer, deadline) {
 		return pointer.OwnerShard, nil
 	}
+	owner := r.chooseGroupOwner(group, members)
+	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
+	if err != nil {
+		return 0, err
+	}
+	r.groups.put(group, pointer)
+	return pointer.OwnerShard, nil
+}
+
+// chooseGroupOwner returns the shard for a new group with members.
+func (r *Router) chooseGroupOwner(group groupName, members []*Entry) uint32 {
+	current, first := r.LoadView(), members[0].Command
 	// A later member may have data. Pins count before preferences do.
 	shards := []uint32{0}
 	if len(current.PopulatedShards) > 0 {
@@ -199,13 +211,7 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
 	}
 	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
-	owner := r.chooseGroupShard(group, shards)
-	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
-	if err != nil {
-		return 0, err
-	}
-	r.groups.put(group, pointer)
-	return pointer.OwnerShard, nil
+	return r.chooseGroupShard(group, shards)
 }
 
 // ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.

@@ -3,15 +3,36 @@ package submission
 import (
 	"context"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// FindGroupShard returns the shard that decides a tenant's group, or defaultShard for a new group. It commits no pointer.
-func (r *Router) FindGroupShard(ctx context.Context, tenant, group string, defaultShard uint32) (uint32, error) {
-	key := MakeGroupKey(tenant, group)
-	result, _, err := r.queryHome(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
-	if err != nil || !hasPointer(result) {
-		return defaultShard, err
+// PlanSubmission returns the uncommitted result of submit, routed as a submission would be. It commits no pointer.
+// A plan has no request ID, and so takes an eligible shard for the home.
+func (r *Router) PlanSubmission(ctx context.Context, submit *ledgerpb.SubmitCommand) (*ledgerpb.Result, error) {
+	entries, command := []*Entry{{Command: submit}}, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: submit}}
+	r.refreshUnknownPlatforms(ctx, entries)
+	if group := submit.Spec.Pipeline.GetGroup(); group != "" {
+		key := MakeGroupKey(submit.Tenant, group)
+		result, _, err := r.queryHome(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+		if err != nil {
+			return nil, err
+		}
+		if hasPointer(result) {
+			return r.Shards.Execute(ctx, result.Tasks[0].OwnerShard, command)
+		}
+		return r.Shards.Execute(ctx, r.chooseGroupOwner(groupName{submit.Tenant, group}, entries), command)
 	}
-	return result.Tasks[0].OwnerShard, nil
+	var home uint32
+	current, route := r.LoadView(), copyWithoutRoute(submit)
+	if eligible := ListEligibleShards(current, submit.Spec); len(eligible) > 0 {
+		home, _ = r.SelectShard(eligible, submit.Spec.MinPower)
+	}
+	r.routeSubmission(current, route, home)
+	result, err := r.Shards.Execute(ctx, home, command)
+	if err != nil || route.OverflowTo == nil || ledger.IsAccepting(result.Task.Decision.Outcome) {
+		return result, err
+	}
+	return r.Shards.Execute(ctx, *route.OverflowTo, command)
 }
