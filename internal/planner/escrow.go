@@ -124,19 +124,40 @@ func (p *Planner) CheckStorageQuota(name string, usedBytes, sizeBytes int64) *le
 // maxMeasuredWaiters bounds the work of MeasureTenant.
 const maxMeasuredWaiters = 1024
 
+// ListQuotaWaiters returns the first tasks that wait for the tenant's quota, except those that alone exceed its total.
+func (p *Planner) ListQuotaWaiters(name string) (uses []*ledgerpb.QuotaUse) {
+	owner := p.getTenant(name)
+	if owner.demoted == nil {
+		return nil
+	}
+	for entry, count := owner.demoted.list.first, 0; entry != nil && count < maxMeasuredWaiters; entry, count = entry.next, count+1 {
+		if w := entry.waiter; w.tier == tierOverQuota && !w.isAboveQuota {
+			task := p.state.Task(w.id)
+			uses = append(uses, &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: task.Spec.Duration,
+				Priority: task.Spec.Priority, Rank: w.rank, HasStarted: task.StartedAt != 0})
+		}
+	}
+	return uses
+}
+
+// ListQuotaHolders returns at most maxBackfillCount of the tenant's tasks that hold quota and are not critical.
+func (p *Planner) ListQuotaHolders(now int64, name string) (uses []*ledgerpb.QuotaUse) {
+	if holders := p.getTenant(name).quotaHolders; holders != nil {
+		holders.Scan(func(holder quotaHolder) bool {
+			uses = append(uses, &ledgerpb.QuotaUse{Power: holder.power, Work: toMicrojoules(holder.work), Duration: holder.end - now})
+			return len(uses) < maxBackfillCount
+		})
+	}
+	return uses
+}
+
 // MeasureTenant returns, as the fields of a Quota, what a tenant's tasks count
 // against its quota, and what the first of those that wait for quota would add.
 func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 	owner := p.getTenant(name)
 	var power, work int64
-	if owner.demoted != nil {
-		waiterCount := 0
-		for entry := owner.demoted.list.first; entry != nil && waiterCount < maxMeasuredWaiters; entry = entry.next {
-			if w := entry.waiter; w.tier == tierOverQuota {
-				power, work = power+w.power, work+computeQuotaWork(p.state.Task(w.id))
-			}
-			waiterCount++
-		}
+	for _, use := range p.ListQuotaWaiters(name) {
+		power, work = power+use.Power, work+use.Work/1000
 	}
 	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}
 	refused := p.getRecentShortfall(name)

@@ -98,7 +98,8 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
 		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)
 		result.Reclaimable = c.planner.MeasureReclaimableQuota(kind.Account)
-		if query.IncludeCriticalClaims {
+		if query.IncludeQuotaUses {
+			result.QuotaWaiters, result.QuotaHolders = c.planner.ListQuotaWaiters(kind.Account), c.planner.ListQuotaHolders(result.Time, kind.Account)
 			result.CriticalClaims = c.planner.ListCriticalClaims(result.Time, kind.Account)
 		}
 		return kind.Account == ""

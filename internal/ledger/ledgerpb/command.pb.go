@@ -9,6 +9,7 @@
 package ledgerpb
 
 import (
+	v1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1645,6 +1646,93 @@ func (x *CommitArtifact) GetReceipts() []*Receipt {
 	return nil
 }
 
+// QuotaUse is a task that holds its tenant's quota, or waits for it.
+type QuotaUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Power int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
+	Work  int64                  `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
+	// For how much longer it holds the quota, or would hold it.
+	Duration int64 `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
+	// A waiter's position in the queue: by descending priority, and then by ascending rank.
+	Priority      v1.Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	Rank          int64       `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`
+	HasStarted    bool        `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaUse) Reset() {
+	*x = QuotaUse{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaUse) ProtoMessage() {}
+
+func (x *QuotaUse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
+func (*QuotaUse) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QuotaUse) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetWork() int64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetPriority() v1.Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return v1.Priority(0)
+}
+
+func (x *QuotaUse) GetRank() int64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetHasStarted() bool {
+	if x != nil {
+		return x.HasStarted
+	}
+	return false
+}
+
 // Result is the answer to a command.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1663,7 +1751,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1763,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1776,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1737,7 +1825,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xe5\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xe5\n" +
 	"\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
@@ -1851,7 +1939,15 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xe9\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xb5\x01\n" +
+	"\bQuotaUse\x12\x14\n" +
+	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
+	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +
+	"\bduration\x18\x03 \x01(\x03R\bduration\x12.\n" +
+	"\bpriority\x18\x04 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12\x12\n" +
+	"\x04rank\x18\x05 \x01(\x03R\x04rank\x12\x1f\n" +
+	"\vhas_started\x18\x06 \x01(\bR\n" +
+	"hasStarted\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -1893,7 +1989,7 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
@@ -1913,27 +2009,29 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*UnpinArtifact)(nil),        // 15: umbra.ledger.UnpinArtifact
 	(*CreateArtifact)(nil),       // 16: umbra.ledger.CreateArtifact
 	(*CommitArtifact)(nil),       // 17: umbra.ledger.CommitArtifact
-	(*Result)(nil),               // 18: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 19: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 20: umbra.ledger.Policy
-	(*Quota)(nil),                // 21: umbra.ledger.Quota
-	(*Registration)(nil),         // 22: umbra.ledger.Registration
-	(*Report)(nil),               // 23: umbra.ledger.Report
-	(*Spec)(nil),                 // 24: umbra.ledger.Spec
-	(*Ownership)(nil),            // 25: umbra.ledger.Ownership
-	(*Cancellation)(nil),         // 26: umbra.ledger.Cancellation
-	(*Amendment)(nil),            // 27: umbra.ledger.Amendment
-	(*Telemetry)(nil),            // 28: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 29: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 30: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 31: umbra.ledger.Setting
-	(*Content)(nil),              // 32: umbra.ledger.Content
-	(*Receipt)(nil),              // 33: umbra.ledger.Receipt
-	(*Task)(nil),                 // 34: umbra.ledger.Task
-	(*Object)(nil),               // 35: umbra.ledger.Object
+	(*QuotaUse)(nil),             // 18: umbra.ledger.QuotaUse
+	(*Result)(nil),               // 19: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 20: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 21: umbra.ledger.Policy
+	(*Quota)(nil),                // 22: umbra.ledger.Quota
+	(*Registration)(nil),         // 23: umbra.ledger.Registration
+	(*Report)(nil),               // 24: umbra.ledger.Report
+	(*Spec)(nil),                 // 25: umbra.ledger.Spec
+	(*Ownership)(nil),            // 26: umbra.ledger.Ownership
+	(*Cancellation)(nil),         // 27: umbra.ledger.Cancellation
+	(*Amendment)(nil),            // 28: umbra.ledger.Amendment
+	(*Telemetry)(nil),            // 29: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 31: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 32: umbra.ledger.Setting
+	(*Content)(nil),              // 33: umbra.ledger.Content
+	(*Receipt)(nil),              // 34: umbra.ledger.Receipt
+	(v1.Priority)(0),             // 35: umbra.v1.Priority
+	(*Task)(nil),                 // 36: umbra.ledger.Task
+	(*Object)(nil),               // 37: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	20, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
 	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
 	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
@@ -1942,11 +2040,11 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	7,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
 	8,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
 	10, // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	20, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	21, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	21, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	22, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
 	13, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	22, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	23, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	23, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	24, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
 	14, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
 	12, // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
 	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
@@ -1954,30 +2052,31 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	6,  // 18: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
 	6,  // 19: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
 	11, // 20: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	24, // 21: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	25, // 22: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
-	26, // 23: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	25, // 21: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	26, // 22: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	27, // 23: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
 	3,  // 24: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	27, // 25: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	28, // 25: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
 	3,  // 26: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
 	9,  // 27: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	28, // 28: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	29, // 29: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	30, // 30: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	31, // 31: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	29, // 28: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	30, // 29: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	31, // 30: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	32, // 31: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
 	16, // 32: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
 	17, // 33: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
 	15, // 34: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	32, // 35: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	33, // 36: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 37: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	34, // 38: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	35, // 39: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 35: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	34, // 36: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	35, // 37: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
+	0,  // 38: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	36, // 39: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	37, // 40: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -2024,7 +2123,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,20 +33,26 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 		return *limits[index] != 0 && *listClaimedDimensions(claim)[index] > *limits[index]-(held[index]-reclaimable[index])
 	}
 	var claimants, others []int
-	for shard, account := range accounts {
-		hasClaim := false
+	for shard := range accounts {
+		account := &accounts[shard]
 		for _, claim := range account.criticalClaims {
 			if exceedsTotal(claim, 0) || exceedsTotal(claim, 1) {
 				continue
 			}
-			hasClaim = true
+			account.hasGrant = true
+			isClaim := func(use *ledgerpb.QuotaUse) bool {
+				return use.Power == claim.RunningPower && use.Work == claim.ReservedWork
+			}
+			if index := slices.IndexFunc(account.waiters, isClaim); index >= 0 {
+				account.waiters = slices.Delete(slices.Clone(account.waiters), index, index+1)
+			}
 			AddAmounts(account.Held, claim)
 			for index, amount := range listClaimedDimensions(claim) {
 				waiting := listClaimedDimensions(account.waiting)[index]
 				held[index], *waiting = min(held[index]+*amount, maxAmount), max(0, *waiting-*amount)
 			}
 		}
-		if hasClaim {
+		if account.hasGrant {
 			claimants = append(claimants, shard)
 		} else {
 			others = append(others, shard)

@@ -63,8 +63,11 @@ type Account struct {
 	Held, waiting *ledgerpb.Quota
 	Usage         *storepb.Usage
 	// These are the fields of shardpb.QueryResult.
-	reclaimable    *ledgerpb.Quota
-	criticalClaims []*ledgerpb.Quota
+	reclaimable      *ledgerpb.Quota
+	criticalClaims   []*ledgerpb.Quota
+	waiters, holders []*ledgerpb.QuotaUse
+	// hasGrant is set once Held includes a task that still waits.
+	hasGrant bool
 	// sequence is the shard's at the read.
 	sequence uint64
 }
@@ -102,7 +105,8 @@ func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shardC
 		if err != nil {
 			return err
 		}
-		read := Account{Share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, reclaimable: result.Reclaimable, criticalClaims: result.CriticalClaims, sequence: result.Sequence}
+		read := Account{Share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, reclaimable: result.Reclaimable, criticalClaims: result.CriticalClaims,
+			waiters: result.QuotaWaiters, holders: result.QuotaHolders, sequence: result.Sequence}
 		if len(result.Quotas) > 0 {
 			read.Share = result.Quotas[0]
 		}
@@ -117,7 +121,7 @@ func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shardC
 // readEscrow reads the tenant's accounts, and then its own quota. In that order,
 // a share that is derived from the quota replaces none that was derived from a later one.
 func (e *Escrow) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
-	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeCriticalClaims: true}, shardCount)
+	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeQuotaUses: true}, shardCount)
 	if err == nil {
 		own, err = e.ReadTotalQuota(ctx, tenant)
 	}

@@ -57,6 +57,7 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		shares[shard] = &ledgerpb.Quota{Tenant: total.Tenant, Weight: total.Weight, Total: total}
 	}
 	granted, _ := grantCriticalClaims(total, accounts)
+	grantWaiters(total, granted)
 	for index, limit := range listDimensions(total) {
 		if *limit == 0 {
 			continue

@@ -54,11 +54,11 @@ type Query struct {
 	//	*Query_SlotRequests
 	//	*Query_QuotaLimitedTenants
 	//	*Query_RefusedCalls
-	Kind                  isQuery_Kind `protobuf_oneof:"kind"`
-	IncludeJobs           bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
-	IncludeCriticalClaims bool         `protobuf:"varint,121,opt,name=include_critical_claims,json=includeCriticalClaims,proto3" json:"include_critical_claims,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Kind             isQuery_Kind `protobuf_oneof:"kind"`
+	IncludeJobs      bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
+	IncludeQuotaUses bool         `protobuf:"varint,121,opt,name=include_quota_uses,json=includeQuotaUses,proto3" json:"include_quota_uses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -290,9 +290,9 @@ func (x *Query) GetIncludeJobs() bool {
 	return false
 }
 
-func (x *Query) GetIncludeCriticalClaims() bool {
+func (x *Query) GetIncludeQuotaUses() bool {
 	if x != nil {
-		return x.IncludeCriticalClaims
+		return x.IncludeQuotaUses
 	}
 	return false
 }
@@ -612,10 +612,13 @@ type QueryResult struct {
 	ExpiryCutoff int64 `protobuf:"varint,121,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
 	// The part of held that a critical task may take.
 	Reclaimable *ledgerpb.Quota `protobuf:"bytes,122,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
-	// With Query.include_critical_claims, what each of the first critical tasks that lack only quota would add.
+	// With Query.include_quota_uses, what each of the first critical tasks that lack only quota would add.
 	CriticalClaims []*ledgerpb.Quota `protobuf:"bytes,123,rep,name=critical_claims,json=criticalClaims,proto3" json:"critical_claims,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With Query.include_quota_uses, the first tasks that wait for quota, and some that hold it.
+	QuotaWaiters  []*ledgerpb.QuotaUse `protobuf:"bytes,124,rep,name=quota_waiters,json=quotaWaiters,proto3" json:"quota_waiters,omitempty"`
+	QuotaHolders  []*ledgerpb.QuotaUse `protobuf:"bytes,125,rep,name=quota_holders,json=quotaHolders,proto3" json:"quota_holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -812,6 +815,20 @@ func (x *QueryResult) GetReclaimable() *ledgerpb.Quota {
 func (x *QueryResult) GetCriticalClaims() []*ledgerpb.Quota {
 	if x != nil {
 		return x.CriticalClaims
+	}
+	return nil
+}
+
+func (x *QueryResult) GetQuotaWaiters() []*ledgerpb.QuotaUse {
+	if x != nil {
+		return x.QuotaWaiters
+	}
+	return nil
+}
+
+func (x *QueryResult) GetQuotaHolders() []*ledgerpb.QuotaUse {
+	if x != nil {
+		return x.QuotaHolders
 	}
 	return nil
 }
@@ -1170,7 +1187,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xeb\x06\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xe1\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1196,8 +1213,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x124\n" +
 	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
 	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12!\n" +
-	"\finclude_jobs\x18Z \x01(\bR\vincludeJobs\x126\n" +
-	"\x17include_critical_claims\x18y \x01(\bR\x15includeCriticalClaimsB\x06\n" +
+	"\finclude_jobs\x18Z \x01(\bR\vincludeJobs\x12,\n" +
+	"\x12include_quota_uses\x18y \x01(\bR\x10includeQuotaUsesB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
@@ -1205,7 +1222,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb5\b\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xaf\t\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1232,7 +1249,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\x12#\n" +
 	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x125\n" +
 	"\vreclaimable\x18z \x01(\v2\x13.umbra.ledger.QuotaR\vreclaimable\x12<\n" +
-	"\x0fcritical_claims\x18{ \x03(\v2\x13.umbra.ledger.QuotaR\x0ecriticalClaims\"\xcf\x03\n" +
+	"\x0fcritical_claims\x18{ \x03(\v2\x13.umbra.ledger.QuotaR\x0ecriticalClaims\x12;\n" +
+	"\rquota_waiters\x18| \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaWaiters\x12;\n" +
+	"\rquota_holders\x18} \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaHolders\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1302,8 +1321,9 @@ var file_shard_shardpb_query_proto_goTypes = []any{
 	(*storepb.Usage)(nil),        // 17: umbra.store.Usage
 	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
 	(*ledgerpb.TaskCall)(nil),    // 19: umbra.ledger.TaskCall
-	(*ledgerpb.Cell)(nil),        // 20: umbra.ledger.Cell
-	(*ledgerpb.Transaction)(nil), // 21: umbra.ledger.Transaction
+	(*ledgerpb.QuotaUse)(nil),    // 20: umbra.ledger.QuotaUse
+	(*ledgerpb.Cell)(nil),        // 21: umbra.ledger.Cell
+	(*ledgerpb.Transaction)(nil), // 22: umbra.ledger.Transaction
 }
 var file_shard_shardpb_query_proto_depIdxs = []int32{
 	9,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
@@ -1327,15 +1347,17 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	19, // 18: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
 	16, // 19: umbra.shard.QueryResult.reclaimable:type_name -> umbra.ledger.Quota
 	16, // 20: umbra.shard.QueryResult.critical_claims:type_name -> umbra.ledger.Quota
-	20, // 21: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 22: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 23: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	21, // 24: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 21: umbra.shard.QueryResult.quota_waiters:type_name -> umbra.ledger.QuotaUse
+	20, // 22: umbra.shard.QueryResult.quota_holders:type_name -> umbra.ledger.QuotaUse
+	21, // 23: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 24: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 25: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	22, // 26: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }

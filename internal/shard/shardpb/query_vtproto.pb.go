@@ -60,9 +60,9 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.IncludeCriticalClaims {
+	if m.IncludeQuotaUses {
 		i--
-		if m.IncludeCriticalClaims {
+		if m.IncludeQuotaUses {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -655,6 +655,58 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.QuotaHolders) > 0 {
+		for iNdEx := len(m.QuotaHolders) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.QuotaHolders[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.QuotaHolders[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if len(m.QuotaWaiters) > 0 {
+		for iNdEx := len(m.QuotaWaiters) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.QuotaWaiters[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.QuotaWaiters[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.CriticalClaims) > 0 {
 		for iNdEx := len(m.CriticalClaims) - 1; iNdEx >= 0; iNdEx-- {
@@ -1406,7 +1458,7 @@ func (m *Query) SizeVT() (n int) {
 	if m.IncludeJobs {
 		n += 3
 	}
-	if m.IncludeCriticalClaims {
+	if m.IncludeQuotaUses {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1877,6 +1929,30 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if len(m.CriticalClaims) > 0 {
 		for _, e := range m.CriticalClaims {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.QuotaWaiters) > 0 {
+		for _, e := range m.QuotaWaiters {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.QuotaHolders) > 0 {
+		for _, e := range m.QuotaHolders {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -2786,7 +2862,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			m.Kind = &Query_RefusedCalls{RefusedCalls: b}
 		case 121:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncludeCriticalClaims", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeQuotaUses", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2803,7 +2879,7 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IncludeCriticalClaims = bool(v != 0)
+			m.IncludeQuotaUses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3990,6 +4066,90 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CriticalClaims[len(m.CriticalClaims)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 124:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaWaiters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaWaiters = append(m.QuotaWaiters, &ledgerpb.QuotaUse{})
+			if unmarshal, ok := interface{}(m.QuotaWaiters[len(m.QuotaWaiters)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.QuotaWaiters[len(m.QuotaWaiters)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 125:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaHolders = append(m.QuotaHolders, &ledgerpb.QuotaUse{})
+			if unmarshal, ok := interface{}(m.QuotaHolders[len(m.QuotaHolders)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.QuotaHolders[len(m.QuotaHolders)-1]); err != nil {
 					return err
 				}
 			}

@@ -1,0 +1,77 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+type shardWaiter struct {
+	*ledgerpb.QuotaUse
+	shard int
+}
+
+// spareQuota is what remains of a total in the claimed dimensions, and maxAmount in one without a limit.
+type spareQuota [2]int64
+
+func (s spareQuota) fitsUse(use *ledgerpb.QuotaUse) bool {
+	return use.Power <= s[0] && use.Work <= s[1]
+}
+
+// grantWaiters serves the listed waiters of all shards as one queue, by the rules of a single shard. It adds those that
+// may start to the held amounts of accounts, a result of grantCriticalClaims, and leaves only the first that does not fit as waiting.
+func grantWaiters(total *ledgerpb.Quota, accounts []Account) {
+	var queue []shardWaiter
+	spare := spareQuota{cmp.Or(total.RunningPower, maxAmount), cmp.Or(total.ReservedWork, maxAmount)}
+	for shard, account := range accounts {
+		spare = spareQuota{max(-maxAmount, spare[0]-min(account.Held.RunningPower, maxAmount)), max(-maxAmount, spare[1]-min(account.Held.ReservedWork, maxAmount))}
+		for _, waiter := range account.waiters {
+			queue = append(queue, shardWaiter{waiter, shard})
+			account.waiting.RunningPower, account.waiting.ReservedWork = 0, 0
+		}
+	}
+	slices.SortStableFunc(queue, func(a, b shardWaiter) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Rank, b.Rank))
+	})
+	var first *shardWaiter
+	var firstWait int64
+	for _, waiter := range queue {
+		account := &accounts[waiter.shard]
+		mayOvertake := first == nil || waiter.Duration <= firstWait && (waiter.Priority == first.Priority || waiter.HasStarted)
+		if spare.fitsUse(waiter.QuotaUse) && mayOvertake {
+			spare, account.hasGrant = spareQuota{spare[0] - waiter.Power, spare[1] - waiter.Work}, true
+			AddAmounts(account.Held, &ledgerpb.Quota{RunningPower: waiter.Power, ReservedWork: waiter.Work})
+		} else if first == nil {
+			first, firstWait = &waiter, estimateWait(accounts, spare, waiter.QuotaUse)
+			account.waiting.RunningPower, account.waiting.ReservedWork = waiter.Power, waiter.Work
+		}
+	}
+	if first == nil {
+		return
+	}
+	// A shard with waiters would reuse what its tasks free. A share below the held amount stops that, and revokes nothing.
+	for index, shortfall := range [...]int64{first.Power - max(0, spare[0]), first.Work - max(0, spare[1])} {
+		for shard, account := range accounts {
+			if held := listClaimedDimensions(account.Held)[index]; shortfall > 0 && shard != first.shard && len(account.waiters) > 0 && !account.hasGrant {
+				*held, shortfall = max(0, *held-shortfall), shortfall-*held
+			}
+		}
+	}
+}
+
+// estimateWait returns in how many milliseconds the listed holders have freed enough for waiter. It assumes that the others end now.
+func estimateWait(accounts []Account, spare spareQuota, waiter *ledgerpb.QuotaUse) (wait int64) {
+	var holders []*ledgerpb.QuotaUse
+	for _, account := range accounts {
+		holders = append(holders, account.holders...)
+		spare = spareQuota{spare[0] + account.Held.RunningPower, spare[1] + account.Held.ReservedWork}
+	}
+	slices.SortStableFunc(holders, func(a, b *ledgerpb.QuotaUse) int { return cmp.Compare(b.Duration, a.Duration) })
+	for _, holder := range holders {
+		if spare = (spareQuota{spare[0] - holder.Power, spare[1] - holder.Work}); !spare.fitsUse(waiter) {
+			return holder.Duration
+		}
+	}
+	return 0
+}
