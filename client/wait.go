@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -69,13 +70,7 @@ type taskFollower struct {
 
 // followTasks reads the tasks that can still change, and follows them until all have finished or the cursor expires.
 func (f *taskFollower) followTasks(ctx context.Context) error {
-	var unreadIDs []string
-	for requestID, task := range f.latest {
-		if state := task.GetState(); state != umbrav1.TaskState_TASK_STATE_SUCCEEDED && state != umbrav1.TaskState_TASK_STATE_CANCELLED {
-			unreadIDs = append(unreadIDs, requestID)
-		}
-	}
-	slices.Sort(unreadIDs)
+	unreadIDs := f.listChangeableIDs()
 	filter := &umbrav1.TaskFilter{Tenant: f.tenant}
 	if len(unreadIDs) <= maxWatchedIDs {
 		filter.RequestIds = unreadIDs
@@ -94,11 +89,36 @@ func (f *taskFollower) followTasks(ctx context.Context) error {
 			}
 		}
 		f.onCursor(response.Cursor)
-		if f.finishedCount == len(f.latest) {
-			break
+		if f.finishedCount < len(f.latest) {
+			continue
+		}
+		if isBehind, err := f.hasUnseenRequeue(ctx); err != nil || !isBehind {
+			return err
 		}
 	}
 	return nil
+}
+
+// hasUnseenRequeue reads the failed and rejected tasks again. A watch may deliver the end of one task before the earlier requeue of a task on another shard.
+func (f *taskFollower) hasUnseenRequeue(ctx context.Context) (bool, error) {
+	if len(f.latest) == 1 {
+		return false, nil
+	}
+	hasChanged := false
+	reader := &taskFollower{Client: f.Client, tenant: f.tenant, latest: maps.Clone(f.latest), onChange: func(*umbrav1.Task) { hasChanged = true }}
+	err := reader.readTasks(ctx, f.listChangeableIDs())
+	return hasChanged, err
+}
+
+// listChangeableIDs returns the sorted request IDs of the tasks that are not known to have succeeded or to be cancelled.
+func (f *taskFollower) listChangeableIDs() (requestIDs []string) {
+	for requestID, task := range f.latest {
+		if state := task.GetState(); state != umbrav1.TaskState_TASK_STATE_SUCCEEDED && state != umbrav1.TaskState_TASK_STATE_CANCELLED {
+			requestIDs = append(requestIDs, requestID)
+		}
+	}
+	slices.Sort(requestIDs)
+	return requestIDs
 }
 
 // readTasks records each task's present state. A list needs every shard, so a few tasks are read one by one.

@@ -302,11 +302,20 @@ class Client:
                         unfinished_ids.add(task.request_id)
                     if on_change:
                         on_change(task)
-            if not unfinished_ids:
+            if not unfinished_ids and not self._has_unseen_requeue(latest, deadline):
                 break
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after the timeout")
         return {request_id: latest[request_id] for request_id in request_ids}
+
+    def _has_unseen_requeue(self, finished: dict[str, Task], deadline: float) -> bool:
+        """Read the failed and rejected tasks again, since a watch does not order the changes of different shards."""
+        states = (TaskState.FAILED, TaskState.REJECTED)
+        request_ids = [request_id for request_id, task in finished.items() if task.state in states]
+        if len(finished) == 1 or not request_ids:
+            return False
+        tasks = self._read_tasks(request_ids, set(), deadline)
+        return any(task.revision > finished[task.request_id].revision for task in tasks)
 
     def wait_all(
         self,
