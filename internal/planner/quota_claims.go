@@ -10,7 +10,7 @@ import (
 )
 
 // A critical task takes quota from its tenant's tasks on other shards through the servers. Its shard lists
-// it as a claim, and the servers lower the others' shares with Command.reclaims_quota before they raise its own.
+// it as a claim, and the servers lower the others' shares with Command.reclaim_to before they raise its own.
 
 // maxCriticalClaims bounds the placements that ListCriticalClaims tries.
 const maxCriticalClaims = 32
@@ -75,8 +75,8 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 	if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
 		return result
 	}
-	if command.ReclaimsQuota {
-		p.reclaimQuota(now, share.Tenant)
+	if command.ReclaimTo != nil {
+		p.reclaimQuota(now, share.Tenant, command.ReclaimTo)
 	}
 	for _, w := range p.listCriticalQuotaWaiters(now, p.getTenant(share.Tenant)) {
 		p.setRetry(w, now)
@@ -84,22 +84,22 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 	return result
 }
 
-// reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within its share of power and energy.
-func (p *Planner) reclaimQuota(now int64, name string) {
+// reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within the power and the work of limits.
+func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota) {
 	owner := p.getTenant(name)
 	if owner.quotaHolders == nil {
 		return
 	}
-	limits, power, work := owner.limits, owner.reserved.Power, owner.reservedWork
+	total, power, work := p.getTotalQuota(name), owner.reserved.Power, owner.reservedWork
 	var victims []*ledgerpb.Task
 	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
 		const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 		var cause lifecycle.Cause
 		switch {
-		case limits.runningPower > 0 && power > limits.runningPower:
-			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, limits.runningPower)
-		case limits.reservedWork > 0 && work > limits.reservedWork/1000:
-			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, toMicrojoules(work), limits.reservedWork)
+		case total.RunningPower > 0 && power > limits.RunningPower:
+			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, limits.RunningPower)
+		case total.ReservedWork > 0 && work > limits.ReservedWork/1000:
+			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, toMicrojoules(work), limits.ReservedWork)
 		default:
 			return false
 		}

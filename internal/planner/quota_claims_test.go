@@ -31,7 +31,11 @@ func TestReclaimedShareDropsNoMoreThanItNeeds(t *testing.T) {
 	s.submit("standard", 100, hour, 10*hour)
 	s.submit("critical", 100, hour, 10*hour, asCritical)
 
-	s.execute(&pb.Command{ReclaimsQuota: true, Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{Tenant: "default", RunningPower: 450 * watt}}})
+	s.execute(&pb.Command{ReclaimTo: &pb.Quota{RunningPower: 450 * watt}, Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{Tenant: "default", RunningPower: 1, Total: &pb.Quota{RunningPower: 1000 * watt}}}})
 
 	expectEqual(t, "power by priority", [3]int64{s.sumPower("critical"), s.sumPower("standard"), s.sumPower("batch")}, [3]int64{100, 100, 200})
+
+	s.submit("critical-later", 100, hour, 10*hour, asCritical)
+
+	expectEqual(t, "power after a local claim", [3]int64{s.sumPower("critical"), s.sumPower("standard"), s.sumPower("batch")}, [3]int64{200, 100, 100})
 }

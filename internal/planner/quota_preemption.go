@@ -88,7 +88,10 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !lifecycle.IsImmediate(now, task.Spec.EarliestStart) {
 		return nil
 	}
-	limits, usage := owner.limits, *owner
+	limits, usage, total := owner.limits, *owner, p.getTotalQuota(owner.name)
+	// A share may be below what the shard holds. No other shard gets that part before it is free.
+	limits.runningPower = max(limits.runningPower, min(usage.reserved.Power, total.RunningPower))
+	limits.reservedWork = max(limits.reservedWork, min(toMicrojoules(usage.reservedWork), total.ReservedWork))
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := limits.findExcess(task, &usage)

@@ -144,8 +144,8 @@ type Command struct {
 	ReadSequence *uint64 `protobuf:"varint,30,opt,name=read_sequence,json=readSequence,proto3,oneof" json:"read_sequence,omitempty"`
 	// If set, the command is refused if an earlier attempt of this call found no task.
 	TaskCall *TaskCall `protobuf:"bytes,32,opt,name=task_call,json=taskCall,proto3" json:"task_call,omitempty"`
-	// With set_quota, the tenant's tasks that are not critical lose their reservations until it is within the new share.
-	ReclaimsQuota bool `protobuf:"varint,120,opt,name=reclaims_quota,json=reclaimsQuota,proto3" json:"reclaims_quota,omitempty"`
+	// With set_quota, the tenant's tasks that are not critical lose their reservations until it is within the power and the work of this.
+	ReclaimTo *Quota `protobuf:"bytes,120,opt,name=reclaim_to,json=reclaimTo,proto3" json:"reclaim_to,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -225,11 +225,11 @@ func (x *Command) GetTaskCall() *TaskCall {
 	return nil
 }
 
-func (x *Command) GetReclaimsQuota() bool {
+func (x *Command) GetReclaimTo() *Quota {
 	if x != nil {
-		return x.ReclaimsQuota
+		return x.ReclaimTo
 	}
-	return false
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1825,13 +1825,14 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xe5\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xf2\n" +
 	"\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
-	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x12%\n" +
-	"\x0ereclaims_quota\x18x \x01(\bR\rreclaimsQuota\x125\n" +
+	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x122\n" +
+	"\n" +
+	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -2012,8 +2013,8 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*QuotaUse)(nil),             // 18: umbra.ledger.QuotaUse
 	(*Result)(nil),               // 19: umbra.ledger.Result
 	(*AuditRecord)(nil),          // 20: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 21: umbra.ledger.Policy
-	(*Quota)(nil),                // 22: umbra.ledger.Quota
+	(*Quota)(nil),                // 21: umbra.ledger.Quota
+	(*Policy)(nil),               // 22: umbra.ledger.Policy
 	(*Registration)(nil),         // 23: umbra.ledger.Registration
 	(*Report)(nil),               // 24: umbra.ledger.Report
 	(*Spec)(nil),                 // 25: umbra.ledger.Spec
@@ -2033,50 +2034,51 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	20, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
-	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
-	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
-	3,  // 4: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
-	3,  // 5: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
-	7,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
-	8,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
-	10, // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	21, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	22, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	13, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	23, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	24, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	14, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	12, // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
-	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	5,  // 17: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
-	6,  // 18: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
-	6,  // 19: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
-	11, // 20: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	25, // 21: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	26, // 22: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
-	27, // 23: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
-	3,  // 24: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	28, // 25: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
-	3,  // 26: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	9,  // 27: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	29, // 28: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	30, // 29: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	31, // 30: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	32, // 31: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	16, // 32: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	17, // 33: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	15, // 34: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	33, // 35: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	34, // 36: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	35, // 37: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
-	0,  // 38: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	36, // 39: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	37, // 40: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 2: umbra.ledger.Command.reclaim_to:type_name -> umbra.ledger.Quota
+	4,  // 3: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
+	4,  // 4: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
+	3,  // 5: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
+	3,  // 6: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
+	7,  // 7: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
+	8,  // 8: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
+	10, // 9: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
+	22, // 10: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	21, // 11: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	13, // 12: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	23, // 13: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	24, // 14: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	14, // 15: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	12, // 16: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	0,  // 17: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
+	5,  // 18: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
+	6,  // 19: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
+	6,  // 20: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
+	11, // 21: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
+	25, // 22: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	26, // 23: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	27, // 24: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	3,  // 25: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
+	28, // 26: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	3,  // 27: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 28: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	29, // 29: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	30, // 30: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	31, // 31: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	32, // 32: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 33: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 34: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 35: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	33, // 36: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	34, // 37: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	35, // 38: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
+	0,  // 39: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	36, // 40: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	37, // 41: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }

@@ -59,17 +59,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.ReclaimsQuota {
-		i--
-		if m.ReclaimsQuota {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.ReclaimTo != nil {
+		size, err := m.ReclaimTo.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xc2
 	}
 	if m.TaskCall != nil {
 		size, err := m.TaskCall.MarshalToSizedBufferVT(dAtA[:i])
@@ -1787,8 +1787,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.TaskCall.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ReclaimsQuota {
-		n += 3
+	if m.ReclaimTo != nil {
+		l = m.ReclaimTo.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3479,10 +3480,10 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimsQuota", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimTo", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3492,12 +3493,28 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ReclaimsQuota = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReclaimTo == nil {
+				m.ReclaimTo = &Quota{}
+			}
+			if err := m.ReclaimTo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

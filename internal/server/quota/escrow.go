@@ -152,7 +152,7 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		shares := computeShares(total, accounts, isRaising)
-		_, mustYield := grantCriticalClaims(total, accounts)
+		granted, mustYield := grantCriticalClaims(total, accounts)
 		if err := shardclient.ForEachShard(shardCount, func(shard uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
 			shares[shard].Weight, shares[shard].Total = own.Weight, own
@@ -161,7 +161,9 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 				return nil
 			}
 			command := newShareCommand(accounts[shard].sequence, shares[shard])
-			command.ReclaimsQuota = reclaimsQuota
+			if reclaimsQuota {
+				command.ReclaimTo = granted[shard].Held
+			}
 			_, err := e.Shards.Execute(ctx, shard, command)
 			return err
 		}); err != nil {
