@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | --- | --- |
 | Acknowledged checkpoints were abandoned on a guess | [bug-abandoned-checkpoints](bug-abandoned-checkpoints.md) |
 | Agents of a recreated cluster looked ready and ran nothing | [bug-agent-of-earlier-cluster](bug-agent-of-earlier-cluster.md) |
+| An agent panicked during its shutdown, and lost a result | [bug-agent-panics-at-shutdown](bug-agent-panics-at-shutdown.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
 | A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |

@@ -192,8 +192,9 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		result := c.runOperation(ctx, operation)
 		c.recordOperation(ctx, operation, result, time.Since(startedAt))
 		c.applyInput(func(now int64) {
-			delete(c.cancels, operation)
-			if parent.Err() == nil {
+			// A failure that the shutdown may have caused must not count. The core may still cancel such an operation.
+			if parent.Err() == nil || operation.Kind == core.OperationCapture && result.Status == core.StatusOK {
+				delete(c.cancels, operation)
 				c.core.CompleteOperation(now, operation, result)
 			}
 		})

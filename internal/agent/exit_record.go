@@ -64,6 +64,16 @@ func (w *workspace) recordExit(ctx context.Context, operation *core.Operation) (
 	return nil
 }
 
+// recordLateExit records the exit of a program whose result the closed cell has not begun to capture.
+func (w *workspace) recordLateExit() error {
+	var program *core.ExitedProgram
+	w.cell.applyInput(func(int64) { program = w.cell.core.FindExitedProgram(w.taskID) })
+	if program == nil || w.hasUnstoredResult {
+		return nil
+	}
+	return w.recordExit(context.Background(), &core.Operation{Task: w.job.Task, WorkDone: program.Exit.WorkDone, ExitedProgram: program})
+}
+
 func (w *workspace) writeExitRecord(program *core.ExitedProgram) error {
 	c, exit := w.cell, program.Exit
 	c.applyInput(func(int64) { exit.Usage = cmp.Or(exit.Usage, c.measureUsage(exit.Instance)) })

@@ -99,6 +99,7 @@ func getLogDirectory(job driver.Job) string {
 // removeWorkspaces stops every instance of a closed cell whose operations have ended, and keeps the logs of programs.
 func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
+		err = errors.Join(err, w.recordLateExit())
 		if !w.hasUnstoredResult { // The next process stores it.
 			err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
 		}

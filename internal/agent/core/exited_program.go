@@ -21,6 +21,15 @@ type ExitedProgram struct {
 	UnannouncedOutputCount int               `json:"unannounced_output_count"`
 }
 
+// FindExitedProgram returns the task's instance if its program has exited and its result is not captured, or nil.
+func (c *Cell) FindExitedProgram(taskID uint64) *ExitedProgram {
+	j := c.findJob(taskID)
+	if j == nil || j.commit == nil || j.commit.isCaptured {
+		return nil
+	}
+	return j.describeExitedProgram()
+}
+
 // describeExitedProgram returns nil unless the job is a program that has exited by itself.
 func (j *job) describeExitedProgram() *ExitedProgram {
 	if j.phase != phaseExited || !j.hasEnded || j.origin.Spec.Exec == nil {
