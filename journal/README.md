@@ -127,6 +127,8 @@ These describe the commits that they name.
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
+| Leads on the ledger and on several shards | [leads-shards](leads-shards.md) |
+| Weakened and contradicting promises about requests and quotas | [promises-shards](promises-shards.md) |
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
@@ -154,6 +156,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
+| A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
 | A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
@@ -185,7 +188,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
+| A cancellation by filter needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
+| A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
+| A plan asked another shard than its submission | [bug-plan-uses-other-shard](bug-plan-uses-other-shard.md) |
 | A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
 | Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
@@ -201,7 +207,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
-| Cancelling a group needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
 | A revoked token completed a call that it had opened earlier | [bug-held-call](bug-held-call.md) |
@@ -319,13 +324,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Two instances had the same UMBRA_EPOCH | [bug-stale-epoch-variable](bug-stale-epoch-variable.md) |
 | A stale server omitted a new shard | [bug-stale-server-omits-shard](bug-stale-server-omits-shard.md) |
 | A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
+| A stalled backup blocked its replica's store | [bug-stalled-backup-blocks-store](bug-stalled-backup-blocks-store.md) |
 | An instance that had not started never left a cell without a sensor | [bug-starting-instance-cannot-move](bug-starting-instance-cannot-move.md) |
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
 | Unpacked inputs blocked tasks or overcommitted a cell | [bug-storage-of-unpacked-inputs](bug-storage-of-unpacked-inputs.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
 | A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
 | A suspended job above a lowered quota blocked its tenant | [bug-suspended-job-above-quota](bug-suspended-job-above-quota.md) |
-| Task inputs take ten times the memory that the quota counts | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
+| Task inputs took ten times the memory that the quota counted | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
 | A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
@@ -336,11 +342,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Damage that a download met was never repaired | [bug-unreported-damage](bug-unreported-damage.md) |
 | A restart revived a token that was revoked on a full disk | [bug-unsaved-revocation](bug-unsaved-revocation.md) |
 | Plans, reasons and suggestions were untrue | [bug-untrue-plans-and-rejections](bug-untrue-plans-and-rejections.md) |
+| A task that could not use the free quota kept it from another shard | [bug-unusable-quota-share](bug-unusable-quota-share.md) |
 | A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
 | An upload stored nothing | [bug-upload-without-copies](bug-upload-without-copies.md) |
+| A wait missed a requeue on another shard | [bug-wait-misses-late-requeue](bug-wait-misses-late-requeue.md) |
 | A wait returned an obsolete state, or another tenant's task | [bug-wait-returns-wrong-state](bug-wait-returns-wrong-state.md) |
 | Watches repeated changes, or could not resume | [bug-watch-cursors](bug-watch-cursors.md) |
 | A watch stalled on a follower with a failed disk | [bug-watch-stalls-on-failed-disk](bug-watch-stalls-on-failed-disk.md) |

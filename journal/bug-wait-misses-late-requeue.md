@@ -1,0 +1,13 @@
+# A wait missed a requeue on another shard
+
+**Found by** reading, and reproduced by unit tests.
+
+**Symptom.** A wait for several tasks returned the failure of one that had been requeued before the last of the others ended.
+
+**Cause.** A watch does not order the commits of different shards.
+
+**Fix.** Before it returns, a wait for several tasks reads the failed and rejected ones again, and goes on if one has changed.
+
+**Cost.** Those reads, which need the shards of those tasks.
+
+**Tests.** `client.TestWaitSeesARequeueThatItsWatchDeliversLate`, `test_late_requeue.py`.
