@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -190,17 +191,22 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 	if pointer := r.groups.get(group); pointer != nil && ledger.CoversDeadline(pointer, deadline) {
 		return pointer.OwnerShard, nil
 	}
-	owner := r.chooseGroupOwner(group, members)
-	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
-	if err != nil {
-		return 0, err
+	// An existing group needs no choice.
+	var newOwner *uint32
+	owner, choiceErr := r.chooseGroupOwner(ctx, group, members)
+	if choiceErr == nil {
+		newOwner = &owner
+	}
+	pointer, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, newOwner)
+	if err != nil || pointer == nil {
+		return 0, cmp.Or(err, choiceErr)
 	}
 	r.groups.put(group, pointer)
 	return pointer.OwnerShard, nil
 }
 
 // chooseGroupOwner returns the shard for a new group with members.
-func (r *Router) chooseGroupOwner(group groupName, members []*Entry) uint32 {
+func (r *Router) chooseGroupOwner(ctx context.Context, group groupName, members []*Entry) (uint32, error) {
 	current, first := r.LoadView(), members[0].Command
 	// A later member may have data. Pins count before preferences do.
 	shards := []uint32{0}
@@ -211,7 +217,8 @@ func (r *Router) chooseGroupOwner(group groupName, members []*Entry) uint32 {
 		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
 	}
 	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
-	return r.chooseGroupShard(group, shards)
+	err := r.probeUnlessAnyHasCells(ctx, shards)
+	return r.chooseGroupShard(group, shards), err
 }
 
 // ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.

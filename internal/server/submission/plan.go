@@ -22,7 +22,11 @@ func (r *Router) PlanSubmission(ctx context.Context, submit *ledgerpb.SubmitComm
 		if hasPointer(result) {
 			return r.Shards.Execute(ctx, result.Tasks[0].OwnerShard, command)
 		}
-		return r.Shards.Execute(ctx, r.chooseGroupOwner(groupName{submit.Tenant, group}, entries), command)
+		owner, err := r.chooseGroupOwner(ctx, groupName{submit.Tenant, group}, entries)
+		if err != nil {
+			return nil, err
+		}
+		return r.Shards.Execute(ctx, owner, command)
 	}
 	var home uint32
 	current, route := r.LoadView(), copyWithoutRoute(submit)

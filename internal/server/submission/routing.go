@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -48,6 +49,25 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 		health.maxCellPower.Store(result.MaxCellPower)
 		health.hasCells.Store(result.MaxCellPower > 0 || result.Reconciling)
 	}
+}
+
+// probeUnlessAnyHasCells probes shards if none is known to have a cell in service, as after a restart. It fails if one that does not answer may be the only such shard.
+func (r *Router) probeUnlessAnyHasCells(ctx context.Context, shards []uint32) error {
+	hasCells := func(shard uint32) bool { return r.shardHealth[shard].hasCells.Load() }
+	if len(shards) == 1 || slices.ContainsFunc(shards, hasCells) {
+		return nil
+	}
+	err := r.ForEach(uint32(len(shards)), func(index uint32) error {
+		result, err := r.Shards.Query(ctx, shards[index], &shardpb.Query{})
+		if err == nil {
+			r.RecordProbe(shards[index], result)
+		}
+		return err
+	})
+	if slices.ContainsFunc(shards, hasCells) {
+		return nil
+	}
+	return err
 }
 
 // chooseGroupShard returns the one of shards that decides a new group. While that shard has a cell in service,
