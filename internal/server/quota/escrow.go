@@ -49,12 +49,16 @@ type Escrow struct {
 	ReadDirectory func(context.Context) (settingRevision uint64, err error)
 	// IsLeader reports whether this server leads shard 0.
 	IsLeader func() bool
-	Logger   *slog.Logger
+	// IsAvailable reports whether the last probe of a shard succeeded.
+	IsAvailable func(shard uint32) bool
+	Logger      *slog.Logger
 
 	// mutex orders the writes of policies and shares.
 	mutex sync.Mutex
 	// remaining holds the totals that the rotation of ReconcileShards has yet to visit.
 	remaining []*ledgerpb.Quota
+	// mutex guards outage.budgets.
+	outage outage
 }
 
 // Account is a tenant's position on one shard. Held and waiting use a Quota's fields as amounts.
@@ -95,13 +99,13 @@ func (e *Escrow) ListTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error)
 
 // ReadAccounts returns the tenant's account on each shard.
 func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uint32) ([]Account, error) {
-	return e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}}, shardCount)
+	return e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}}, listShards(shardCount))
 }
 
-func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shardCount uint32) ([]Account, error) {
-	accounts := make([]Account, shardCount)
-	return accounts, shardclient.ForEachShard(shardCount, func(shard uint32) error {
-		result, err := e.Shards.Query(ctx, shard, query)
+func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shards []uint32) ([]Account, error) {
+	accounts := make([]Account, len(shards))
+	return accounts, shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
+		result, err := e.Shards.Query(ctx, shards[index], query)
 		if err != nil {
 			return err
 		}
@@ -113,31 +117,31 @@ func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shardC
 		if len(result.Usage) > 0 {
 			read.Usage, read.Held.StorageBytes = result.Usage[0], result.Usage[0].StorageBytes
 		}
-		accounts[shard] = read
+		accounts[index] = read
 		return nil
 	})
 }
 
 // readEscrow reads the tenant's accounts, and then its own quota. In that order,
 // a share that is derived from the quota replaces none that was derived from a later one.
-func (e *Escrow) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
-	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeQuotaUses: true}, shardCount)
+func (e *Escrow) readEscrow(ctx context.Context, tenant string, shards []uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
+	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeQuotaUses: true}, shards)
 	if err == nil {
 		own, err = e.ReadTotalQuota(ctx, tenant)
 	}
 	return accounts, own, err
 }
 
-// rebalanceQuota runs both steps for a tenant that has a total, and reports whether
+// rebalanceQuota runs both steps on shards, some or all of shardCount, for a tenant that has a total, and reports whether
 // the even shares of the default would now do as well. The caller is within RunChange.
-func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount uint32) (isDefault bool, err error) {
+func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uint32, shardCount uint32) (isDefault bool, err error) {
 	policy, err := e.Shards.ReadPolicy(ctx, 0)
 	if err != nil {
 		return false, err
 	}
 	isDefault = true
 	for _, isRaising := range []bool{false, true} {
-		accounts, own, err := e.readEscrow(ctx, tenant, shardCount)
+		accounts, own, err := e.readEscrow(ctx, tenant, shards)
 		if err != nil {
 			return false, err
 		}
@@ -146,25 +150,32 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 		}
 		total := planner.AddQuotaDefaults(own, policy)
 		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
-		stored := make([]*ledgerpb.Quota, shardCount)
+		stored := make([]*ledgerpb.Quota, len(shards))
 		for shard := range accounts {
 			stored[shard], accounts[shard].Share = accounts[shard].Share, addEvenShares(accounts[shard].Share, policy)
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
+		if len(shards) < int(shardCount) {
+			if total, isDefault = e.outage.limitTotal(total, accounts, shardCount), false; total == nil {
+				return false, nil
+			}
+		} else {
+			delete(e.outage.budgets, tenant)
+		}
 		shares := computeShares(total, accounts, isRaising)
 		granted, mustYield := grantCriticalClaims(total, accounts)
-		if err := shardclient.ForEachShard(shardCount, func(shard uint32) error {
+		if err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
-			shares[shard].Weight, shares[shard].Total = own.Weight, own
-			reclaimsQuota := mustYield[shard] && !isRaising
-			if proto.Equal(shares[shard], stored[shard]) && !reclaimsQuota {
+			shares[index].Weight, shares[index].Total = own.Weight, own
+			reclaimsQuota := mustYield[index] && !isRaising
+			if proto.Equal(shares[index], stored[index]) && !reclaimsQuota {
 				return nil
 			}
-			command := newShareCommand(accounts[shard].sequence, shares[shard])
+			command := newShareCommand(accounts[index].sequence, shares[index])
 			if reclaimsQuota {
-				command.ReclaimTo = granted[shard].Held
+				command.ReclaimTo = granted[index].Held
 			}
-			_, err := e.Shards.Execute(ctx, shard, command)
+			_, err := e.Shards.Execute(ctx, shards[index], command)
 			return err
 		}); err != nil {
 			return false, err
@@ -189,7 +200,7 @@ func isIdle(position Account) bool {
 
 // releaseShares returns a tenant whose shares are even to the default. The caller is within RunChange.
 func (e *Escrow) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
-	accounts, own, err := e.readEscrow(ctx, tenant, shardCount)
+	accounts, own, err := e.readEscrow(ctx, tenant, listShards(shardCount))
 	empty := &ledgerpb.Quota{Tenant: tenant}
 	if err != nil || !proto.Equal(own, empty) {
 		return err
@@ -221,22 +232,30 @@ func (e *Escrow) ChangeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, t
 	if err != nil {
 		return err
 	}
-	_, err = e.rebalanceQuota(ctx, tenant, e.LoadView().ShardCount)
+	shardCount := e.LoadView().ShardCount
+	_, err = e.rebalanceQuota(ctx, tenant, listShards(shardCount), shardCount)
 	return err
 }
 
 // ReconcileShards finishes any change that a failure interrupted, and rebalances some quotas.
 func (e *Escrow) ReconcileShards(ctx context.Context) {
-	if e.LoadView().ShardCount == 1 || !e.IsLeader() {
+	shardCount := e.LoadView().ShardCount
+	shards := slices.DeleteFunc(listShards(shardCount), func(shard uint32) bool { return !e.IsAvailable(shard) })
+	if len(shards) <= 1 || !e.IsLeader() {
+		e.outage.availableShards = nil
 		return
 	}
-	err := e.runLocked(ctx, func(ctx context.Context) error { return e.CopyPolicy(ctx, e.LoadView().ShardCount) })
+	defer func() { e.outage.lastRoundTime = time.Now() }()
+	err := e.runLocked(ctx, func(ctx context.Context) error {
+		e.outage.beginRound(shards)
+		return e.copyPolicyTo(ctx, shards)
+	})
 	var tenants []string
 	if err == nil {
-		tenants, err = e.selectTenants(ctx)
+		tenants, err = e.selectTenants(ctx, shards)
 	}
 	for index := 0; err == nil && index < len(tenants); index++ {
-		err = e.runLocked(ctx, func(ctx context.Context) error { return e.visitTenant(ctx, tenants[index]) })
+		err = e.runLocked(ctx, func(ctx context.Context) error { return e.visitTenant(ctx, tenants[index], shards, shardCount) })
 	}
 	if err != nil {
 		e.Logger.Debug("policy and quotas not reconciled", "error", err)
@@ -244,11 +263,11 @@ func (e *Escrow) ReconcileShards(ctx context.Context) {
 }
 
 // selectTenants returns some of the tenants that a share holds back, and the next of those that have a total.
-func (e *Escrow) selectTenants(ctx context.Context) ([]string, error) {
-	limited := make([][]string, e.LoadView().ShardCount)
-	err := shardclient.ForEachShard(uint32(len(limited)), func(shard uint32) error {
-		result, err := e.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_QuotaLimitedTenants{QuotaLimitedTenants: true}})
-		limited[shard] = result.GetQuotaLimitedTenants()
+func (e *Escrow) selectTenants(ctx context.Context, shards []uint32) ([]string, error) {
+	limited := make([][]string, len(shards))
+	err := shardclient.ForEachShard(uint32(len(limited)), func(index uint32) error {
+		result, err := e.Shards.Query(ctx, shards[index], &shardpb.Query{Kind: &shardpb.Query_QuotaLimitedTenants{QuotaLimitedTenants: true}})
+		limited[index] = result.GetQuotaLimitedTenants()
 		return err
 	})
 	if err == nil && len(e.remaining) == 0 {
@@ -263,7 +282,7 @@ func (e *Escrow) selectTenants(ctx context.Context) ([]string, error) {
 	return tenants, err
 }
 
-func (e *Escrow) visitTenant(ctx context.Context, tenant string) error {
+func (e *Escrow) visitTenant(ctx context.Context, tenant string, shards []uint32, shardCount uint32) error {
 	// The total comes first, so that every share has one and stays in the rotation.
 	if err := e.Shards.UpdateSetting(ctx, 0, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
 		if len(value) == 0 {
@@ -273,8 +292,7 @@ func (e *Escrow) visitTenant(ctx context.Context, tenant string) error {
 	}); err != nil {
 		return err
 	}
-	shardCount := e.LoadView().ShardCount
-	isDefault, err := e.rebalanceQuota(ctx, tenant, shardCount)
+	isDefault, err := e.rebalanceQuota(ctx, tenant, shards, shardCount)
 	if err != nil || !isDefault {
 		return err
 	}

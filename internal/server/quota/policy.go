@@ -33,8 +33,12 @@ func (e *Escrow) RunChange(change func() error) error {
 // CopyPolicy gives the policy of shard 0 to each shard below shardCount. It reads
 // each copy before the original, so no copy moves backward. The caller is within RunChange.
 func (e *Escrow) CopyPolicy(ctx context.Context, shardCount uint32) error {
-	return shardclient.ForEachShard(shardCount, func(shard uint32) error {
-		_, err := e.Shards.UpdatePolicy(ctx, shard, nil, func(*ledgerpb.Policy) (*ledgerpb.Policy, error) {
+	return e.copyPolicyTo(ctx, listShards(shardCount))
+}
+
+func (e *Escrow) copyPolicyTo(ctx context.Context, shards []uint32) error {
+	return shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
+		_, err := e.Shards.UpdatePolicy(ctx, shards[index], nil, func(*ledgerpb.Policy) (*ledgerpb.Policy, error) {
 			original, err := e.Shards.ReadPolicy(ctx, 0)
 			policy := proto.CloneOf(original)
 			if count := len(e.LoadView().Shards); count > 1 {
@@ -66,9 +70,9 @@ func (e *Escrow) CopyDefaultQuota(ctx context.Context) error {
 	if err := e.CopyPolicy(ctx, shardCount); err != nil || shardCount == 1 {
 		return err
 	}
-	tenants, err := e.selectTenants(ctx)
+	tenants, err := e.selectTenants(ctx, listShards(shardCount))
 	for index := 0; err == nil && index < len(tenants); index++ {
-		err = e.visitTenant(ctx, tenants[index])
+		err = e.visitTenant(ctx, tenants[index], listShards(shardCount), shardCount)
 	}
 	return err
 }
@@ -106,7 +110,7 @@ func (e *Escrow) rebalanceEveryQuota(ctx context.Context, shardCount uint32) err
 	deadline := time.Now().Add(shardclient.QuorumTimeout / 2)
 	totals, err := e.ListTotalQuotas(ctx)
 	for index := 0; err == nil && index < len(totals) && time.Now().Before(deadline); index++ {
-		_, err = e.rebalanceQuota(ctx, totals[index].Tenant, shardCount)
+		_, err = e.rebalanceQuota(ctx, totals[index].Tenant, listShards(shardCount), shardCount)
 	}
 	return err
 }

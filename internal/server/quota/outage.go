@@ -1,0 +1,59 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// maxRoundGap is the pause between two rounds after which another leader may have moved shares.
+const maxRoundGap = 5 * RoundInterval
+
+// outage lets the available shards divide among themselves what they had when another shard went down.
+type outage struct {
+	availableShards []uint32
+	lastRoundTime   time.Time
+	// budgets holds, by tenant, the first sum of the available shards' shares. A later sum lacks what is on its way between two.
+	budgets map[string]*ledgerpb.Quota
+}
+
+func listShards(shardCount uint32) (shards []uint32) {
+	for shard := range shardCount {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// beginRound forgets the budgets unless the round continues the last one.
+func (o *outage) beginRound(availableShards []uint32) {
+	if !slices.Equal(availableShards, o.availableShards) || time.Since(o.lastRoundTime) > maxRoundGap {
+		o.availableShards, o.budgets = availableShards, map[string]*ledgerpb.Quota{}
+	}
+}
+
+// limitTotal returns the part of total that accounts, those of the available shards, may divide. It is nil if they may have no task.
+func (o *outage) limitTotal(total *ledgerpb.Quota, accounts []Account, shardCount uint32) *ledgerpb.Quota {
+	limited, budget := proto.CloneOf(total), cmp.Or(o.budgets[total.Tenant], &ledgerpb.Quota{})
+	o.budgets[total.Tenant] = budget
+	for index, limit := range listDimensions(limited) {
+		if *limit == 0 {
+			continue
+		}
+		amount := listDimensions(budget)[index]
+		if *amount == 0 {
+			for _, account := range accounts {
+				// A shard has no share of a limit that was set during the outage.
+				share := cmp.Or(*listDimensions(account.Share)[index], *limit/int64(shardCount))
+				*amount = min(*amount+min(max(0, share), maxAmount), maxAmount)
+			}
+		}
+		if *limit = min(*limit, *amount); *limit == 0 {
+			return nil
+		}
+	}
+	return limited
+}

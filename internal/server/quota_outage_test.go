@@ -1,0 +1,26 @@
+package server
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+)
+
+func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+	c.publishCells("p0")
+	c.joinServer("s1")
+	c.addShard(2, []string{"s1"}, "p4")
+	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
+	c.killServer("s1")
+
+	require.Value(c.tenant.Submit(ctx, c.findRequestID(0), newTestSpec(400, "p0")))
+
+	require.WaitUntil(t, "shard 0 has 400 W, and half of the 200 W that the available shards have left", func() bool {
+		accounts := require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2))
+		return accounts[0].Share.RunningPower == 500e3 && accounts[1].Share.RunningPower == 100e3
+	})
+}
