@@ -18,7 +18,7 @@ func TestHistoryOutlastsARestart(t *testing.T) {
 	}
 	expected := &ledgerpb.InventoryReport{
 		Notices: []*ledgerpb.TaskNotice{{TaskId: 1}}, PreviousRecord: &ledgerpb.Cell{Name: "p0-c0"}, PreviousCellCount: 3,
-		DiscardedInstances: []*ledgerpb.DiscardedInstance{{TaskId: 2, Epoch: 1}},
+		DiscardedInstances: []*ledgerpb.DiscardedInstance{{TaskId: 2}},
 	}
 	first, second, reassigned := newProcess(1), newProcess(1), newProcess(0)
 	first.cells[0].core.ImportHistory(expected)

@@ -408,13 +408,14 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 }
 
 func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
-	if old.StartedAt == 0 && isAboveRating(old.Spec, p.fleet.getBestRating(now, old.Spec)) {
+	mayReject := old.StartedAt == 0 && !p.state.MayAdoptData(old)
+	if mayReject && isAboveRating(old.Spec, p.fleet.getBestRating(now, old.Spec)) {
 		task := lifecycle.CopyTask(old)
 		p.rejectOversized(now, task)
 		p.commitRetry(now, w, old, task)
 		return
 	}
-	if cause, isExceeded := p.checkQuotaSize(old); isExceeded && old.StartedAt == 0 {
+	if cause, isExceeded := p.checkQuotaSize(old); isExceeded && mayReject {
 		task := lifecycle.CopyTask(old)
 		lifecycle.RejectTask(now, task, cause)
 		p.commitRetry(now, w, old, task)

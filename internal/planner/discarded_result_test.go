@@ -20,9 +20,22 @@ func TestRestoreIgnoresAResultThatTheLostHistoryHadDiscarded(t *testing.T) {
 			s, task := newRestoredShard(t, 1)
 			s.finishRestoreWith(&pb.InventoryReport{
 				Versions:           []*pb.StoredVersion{newStoredResult(task, 3, 1, 0, &pb.StoredExit{ExitCode: test.exitCode})},
-				DiscardedInstances: []*pb.DiscardedInstance{{TaskId: task.Id, Tenant: task.Tenant, Epoch: test.discardedEpoch}},
+				DiscardedInstances: []*pb.DiscardedInstance{{TaskId: task.Id, Tenant: task.Tenant, Logs: &pb.UnsavedLogs{Epoch: test.discardedEpoch, Cell: restoredCells[1]}}},
 			})
 			s.expectStatus("job", test.expected)
 		})
+	}
+}
+
+func TestRestoreNamesTheLogsOfAnInstanceThatEndedInTheLostHistory(t *testing.T) {
+	for _, cell := range []string{restoredCells[1], "retired"} {
+		s, task := newRestoredShard(t, 1)
+		s.finishRestoreWith(&pb.InventoryReport{
+			Versions:           []*pb.StoredVersion{newStoredResult(task, 3, 1, 0, &pb.StoredExit{})},
+			DiscardedInstances: []*pb.DiscardedInstance{{TaskId: task.Id, Tenant: task.Tenant, Logs: &pb.UnsavedLogs{Epoch: 2, Cell: cell}}},
+		})
+		if logs := s.state.Object(task.Id).UnsavedLogs; len(logs) != 2 || logs[1].Cell != cell {
+			t.Errorf("unsaved_logs = %v, expected epoch 2 on %s", logs, cell)
+		}
 	}
 }

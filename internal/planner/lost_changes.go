@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -100,4 +101,13 @@ func (p *Planner) supersedeLostUpdates(transaction *ledgerpb.Transaction, old, t
 	if notice := ledger.MakeNotice(transaction.Sequence, old, task); p.replicas.IsLatestNotice(notice) {
 		replication.AddNotice(transaction, notice)
 	}
+}
+
+// findApprovalCause returns why task needs an approval, if it does.
+func (p *Planner) findApprovalCause(task *ledgerpb.Task) (lifecycle.Cause, bool) {
+	threshold := p.state.Policy().ApprovalThreshold
+	if threshold <= 0 || task.Spec.Power <= threshold || task.Approved {
+		return lifecycle.Cause{}, false
+	}
+	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold), true
 }

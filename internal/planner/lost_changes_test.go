@@ -49,6 +49,9 @@ func TestLostCancellationKeepsTheOutputsThatPrecededIt(t *testing.T) {
 		if isStateReleased {
 			inventory.Versions[0] = newStoredResult(task, 1, 1, 2, nil)
 		}
+		// The second version is that of a call which the cancellation has interrupted.
+		inventory.Notices[0].LastVersion = &pb.Content{Epoch: 1, Sequence: 1}
+		inventory.Versions = append(inventory.Versions, newStoredResult(task, 1, 2, 3, nil))
 		s.restore(second)
 
 		s.finishRestoreWith(inventory)

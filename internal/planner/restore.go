@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -64,12 +65,30 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	return result
 }
 
+// ListPossibleRequeues returns the arguments of RepeatLostRequeue for inventory: the
+// versions that the ledger lacks, and the notices of lost requeues, of tasks that are not live.
+func (p *Planner) ListPossibleRequeues(inventory *ledgerpb.InventoryReport) []*ledgerpb.StoredVersion {
+	versions := slices.DeleteFunc(slices.Clone(inventory.Versions), func(version *ledgerpb.StoredVersion) bool {
+		return ledger.CompareVersions(version.Checkpoint.GetContent(), p.state.Object(version.ObjectId).GetContent()) <= 0
+	})
+	for _, notice := range inventory.Notices {
+		if notice.Requeue != nil && p.replicas.IsLostSequence(notice.Sequence) {
+			versions = append(versions, notice.Requeue)
+		}
+	}
+	return slices.DeleteFunc(versions, func(version *ledgerpb.StoredVersion) bool {
+		return version.RequestId == "" || p.state.Task(version.ObjectId) != nil
+	})
+}
+
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
 // of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
+// version may also be the TaskNotice.Requeue of a lost transaction.
 // findFinished returns the final record of another task of its tenant, or nil. Until every server
 // is upgraded, it instead makes the planner refuse the next inventory, which is the one that lists version.
 func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion, findFinished func(requestID string) *ledgerpb.Task) {
-	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) && version.Checkpoint.GetContent().GetEpoch() > finished.Epoch &&
+	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) &&
+		(version.Checkpoint.GetContent().GetEpoch() > finished.Epoch || version.Checkpoint == nil && p.replicas.HasCountersOfBackup(finished)) &&
 		p.state.FindTask(finished.Tenant, finished.RequestId) == nil {
 		if !p.replicas.IsUpgraded() {
 			p.hasDeferredRequeue = true
@@ -81,14 +100,14 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 			finished, needsInputs, findFinished = ledger.ReplaceSpec(finished, finished.Spec), false, func(string) *ledgerpb.Task { return nil }
 			ledger.UnbindInputs(finished)
 		}
-		p.reopenRestoredTask(max(now, p.state.Time()), finished, needsInputs, findFinished)
+		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Checkpoint != nil, needsInputs, findFinished)
 	}
 }
 
-// reopenRestoredTask requeues finished, which has run since the backup, and returns its live record. Its dependencies
-// had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
+// reopenRestoredTask repeats the lost requeue of finished, and returns its live record. Its dependencies
+// were live or had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
 // its outputs are gone, the input stays unbound or, with needsInputs, the result is nil.
-func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
 	// Request IDs that were used again can form a cycle.
 	findOtherFinished := func(requestID string) *ledgerpb.Task {
 		if requestID == finished.RequestId {
@@ -109,7 +128,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsIn
 			continue
 		}
 		if ledger.IsRequeueable(dependency) {
-			if dependency = p.reopenRestoredTask(now, dependency, needsInputs, findOtherFinished); dependency == nil {
+			if dependency = p.reopenRestoredTask(now, dependency, hasRun, needsInputs, findOtherFinished); dependency == nil {
 				return nil
 			}
 		}
@@ -141,9 +160,14 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, needsIn
 		slices.Sort(blockerIDs)
 		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))
 	}
-	lifecycle.DecideTask(now, task, replication.RestoredCause)
+	if cause, isRequired := p.findApprovalCause(task); isRequired && !hasRun {
+		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
+	} else {
+		lifecycle.DecideTask(now, task, replication.RestoredCause)
+	}
 	transaction := p.committer.NewTransaction(now, task)
 	transaction.RequeuedTask = predecessor
+	replication.ReportRepeatedRequeue(transaction, task)
 	if ledger.NeedsObject(task.Spec) {
 		object := p.replicas.IncludeObject(transaction, task)
 		object.ExpiresAt, object.KeepsState = 0, false

@@ -107,13 +107,9 @@ func (c *Core) executeWithDependencies(now int64, queued *queuedCommand, finishe
 	return c.planner.ExecuteWithFinished(now, queued.command, tasks), nil
 }
 
-// repeatLostRequeues shows the planner each finished task of which inventory lists a version that the ledger lacks.
+// repeatLostRequeues shows the planner each finished task that inventory may show as requeued.
 func (c *Core) repeatLostRequeues(now int64, inventory *ledgerpb.InventoryReport) error {
-	for _, version := range inventory.Versions {
-		if version.RequestId == "" || c.state.Task(version.ObjectId) != nil ||
-			ledger.CompareVersions(version.Checkpoint.GetContent(), c.state.Object(version.ObjectId).GetContent()) <= 0 {
-			continue
-		}
+	for _, version := range c.planner.ListPossibleRequeues(inventory) {
 		var readErr error
 		findFinished := func(requestID string) *ledgerpb.Task {
 			finished, err := c.readUnexpiredTask(now, store.RequestKey{Tenant: version.Tenant, RequestID: requestID})

@@ -43,7 +43,7 @@ func (c *Cell) listDiscardedInstances() (instances []*ledgerpb.DiscardedInstance
 	}
 	for _, o := range c.store.objects {
 		for _, logs := range o.record.GetUnsavedLogs() {
-			instances = append(instances, &ledgerpb.DiscardedInstance{TaskId: o.record.Id, Tenant: o.record.Tenant, Epoch: logs.Epoch})
+			instances = append(instances, &ledgerpb.DiscardedInstance{TaskId: o.record.Id, Tenant: o.record.Tenant, Logs: logs})
 		}
 	}
 	return instances

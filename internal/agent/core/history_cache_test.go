@@ -48,7 +48,7 @@ func TestInventoryNamesOnlyTheInstancesThatWereDiscardedBeforeTheRestore(t *test
 	}
 	h.complete(core.OperationList, core.Result{})
 
-	if instances := takeReport(h, (*pb.Report).GetInventory).DiscardedInstances; len(instances) != 1 || instances[0].Epoch != 3 {
+	if instances := takeReport(h, (*pb.Report).GetInventory).DiscardedInstances; len(instances) != 1 || instances[0].Logs.Epoch != 3 {
 		t.Errorf("discarded_instances = %v, expected only epoch 3", instances)
 	}
 }

@@ -1371,7 +1371,7 @@ type DiscardedInstance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TaskId        uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Logs          *UnsavedLogs           `protobuf:"bytes,4,opt,name=logs,proto3" json:"logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,14 +1420,14 @@ func (x *DiscardedInstance) GetTenant() string {
 	return ""
 }
 
-func (x *DiscardedInstance) GetEpoch() uint64 {
+func (x *DiscardedInstance) GetLogs() *UnsavedLogs {
 	if x != nil {
-		return x.Epoch
+		return x.Logs
 	}
-	return 0
+	return nil
 }
 
-// TaskNotice is a committed cancellation or update. Neither leaves data on a disk, so some cells keep a notice for a restore.
+// TaskNotice is a committed cancellation, update or requeue. None leaves data on a disk, so some cells keep a notice for a restore.
 type TaskNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TaskId uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
@@ -1435,8 +1435,12 @@ type TaskNotice struct {
 	RequestDigest uint64 `protobuf:"fixed64,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	// The sequence of the transaction.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The values after an update; nil for a cancellation.
-	Amendment     *Amendment `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// The values after an update or a requeue; nil for a cancellation.
+	Amendment *Amendment `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// Only for a requeue: the labels that the task's next version would have, without a checkpoint.
+	Requeue *StoredVersion `protobuf:"bytes,5,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	// Only for a cancellation: the last acknowledged version, without its trees, or nil if the task had none.
+	LastVersion   *Content `protobuf:"bytes,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1499,20 @@ func (x *TaskNotice) GetSequence() uint64 {
 func (x *TaskNotice) GetAmendment() *Amendment {
 	if x != nil {
 		return x.Amendment
+	}
+	return nil
+}
+
+func (x *TaskNotice) GetRequeue() *StoredVersion {
+	if x != nil {
+		return x.Requeue
+	}
+	return nil
+}
+
+func (x *TaskNotice) GetLastVersion() *Content {
+	if x != nil {
+		return x.LastVersion
 	}
 	return nil
 }
@@ -1654,10 +1672,10 @@ func (x *StoredExit) GetExitedAt() int64 {
 type ListedVersions struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*ListedVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The epochs of the task's DiscardedInstances.
-	DiscardedEpochs []uint64 `protobuf:"varint,2,rep,packed,name=discarded_epochs,json=discardedEpochs,proto3" json:"discarded_epochs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of the task's DiscardedInstances.
+	UnsavedLogs   []*UnsavedLogs `protobuf:"bytes,3,rep,name=unsaved_logs,json=unsavedLogs,proto3" json:"unsaved_logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedVersions) Reset() {
@@ -1697,9 +1715,9 @@ func (x *ListedVersions) GetVersions() []*ListedVersion {
 	return nil
 }
 
-func (x *ListedVersions) GetDiscardedEpochs() []uint64 {
+func (x *ListedVersions) GetUnsavedLogs() []*UnsavedLogs {
 	if x != nil {
-		return x.DiscardedEpochs
+		return x.UnsavedLogs
 	}
 	return nil
 }
@@ -1875,17 +1893,19 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\anotices\x18\x04 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12;\n" +
 	"\x0fprevious_record\x18\x05 \x01(\v2\x12.umbra.ledger.CellR\x0epreviousRecord\x12.\n" +
 	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\x12P\n" +
-	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\"Z\n" +
+	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\"s\n" +
 	"\x11DiscardedInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9f\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
+	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\x90\x02\n" +
 	"\n" +
 	"TaskNotice\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\x06R\rrequestDigest\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x125\n" +
-	"\tamendment\x18\x04 \x01(\v2\x17.umbra.ledger.AmendmentR\tamendment\"\xf5\x01\n" +
+	"\tamendment\x18\x04 \x01(\v2\x17.umbra.ledger.AmendmentR\tamendment\x125\n" +
+	"\arequeue\x18\x05 \x01(\v2\x1b.umbra.ledger.StoredVersionR\arequeue\x128\n" +
+	"\flast_version\x18\x06 \x01(\v2\x15.umbra.ledger.ContentR\vlastVersion\"\xf5\x01\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -1900,10 +1920,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
-	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"t\n" +
+	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\"\x87\x01\n" +
 	"\x0eListedVersions\x127\n" +
-	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12)\n" +
-	"\x10discarded_epochs\x18\x02 \x03(\x04R\x0fdiscardedEpochs\"\xd2\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12<\n" +
+	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\xd2\x01\n" +
 	"\rListedVersion\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
@@ -1955,8 +1975,10 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*EngineFault)(nil),          // 26: umbra.ledger.EngineFault
 	(*LimitStep)(nil),            // 27: umbra.ledger.LimitStep
 	(*Cell)(nil),                 // 28: umbra.ledger.Cell
-	(*Amendment)(nil),            // 29: umbra.ledger.Amendment
-	(*Replica)(nil),              // 30: umbra.ledger.Replica
+	(*UnsavedLogs)(nil),          // 29: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 30: umbra.ledger.Amendment
+	(*Content)(nil),              // 31: umbra.ledger.Content
+	(*Replica)(nil),              // 32: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	23, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -1994,18 +2016,22 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	18, // 32: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
 	28, // 33: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
 	17, // 34: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	29, // 35: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	24, // 36: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 37: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	22, // 38: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	24, // 39: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 40: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	30, // 41: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 35: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	30, // 36: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	19, // 37: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	31, // 38: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	24, // 39: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 40: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	22, // 41: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	29, // 42: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	24, // 43: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // 44: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 45: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

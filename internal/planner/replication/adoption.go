@@ -22,12 +22,31 @@ import (
 func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
 		if task := m.findListedTask(setting); task != nil && (m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
-			if err := m.adoptVersions(now, task, m.listHeldVersions(task, decodeListedVersions(setting)), report); err != nil {
+			listed := decodeListedVersions(setting)
+			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, m.listHeldVersions(task, listed), report)); err != nil {
 				return err
 			}
 		}
 	}
 	return m.repeatCancellations(now, report)
+}
+
+func hasEpoch(all []*ledgerpb.UnsavedLogs, epoch uint64) bool {
+	return slices.ContainsFunc(all, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == epoch })
+}
+
+// adoptUnsavedLogs adds the entries of the lost history to the task's object, so that their cells keep the logs.
+func (m *Manager) adoptUnsavedLogs(now int64, task *ledgerpb.Task, all []*ledgerpb.UnsavedLogs) error {
+	transaction := m.committer.NewTransaction(now)
+	for _, logs := range all {
+		if task.Spec.Exec != nil && !hasEpoch(m.state.Object(task.Id).GetUnsavedLogs(), logs.Epoch) {
+			addUnsavedLogs(m.IncludeObject(transaction, task), logs.Epoch, &ledgerpb.Cell{Name: logs.Cell, Incarnation: logs.Incarnation})
+		}
+	}
+	if len(transaction.Objects) == 0 {
+		return nil
+	}
+	return m.committer.Commit(transaction)
 }
 
 func makeListedVersionsKey(taskID uint64) string {
@@ -51,10 +70,13 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates) == final
 }
 
-// listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds. It omits the results of discarded instances.
+// listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
+// It omits the results of discarded instances, and what a cancellation has left unacknowledged.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
+	isCancelled, lastVersion := m.wasCancelled(task), m.FindNotice(task).GetLastVersion()
 	for _, version := range listed.Versions {
-		if version.Exit != nil && slices.Contains(listed.DiscardedEpochs, version.Checkpoint.Content.Epoch) {
+		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, version.Checkpoint.Content.Epoch) ||
+			isCancelled && ledger.CompareVersions(version.Checkpoint.Content, lastVersion) > 0 {
 			continue
 		}
 		version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {

@@ -114,10 +114,10 @@ func (m *Manager) recordDiscardedInstance(now int64, instance *ledgerpb.Discarde
 	key := makeListedVersionsKey(instance.TaskId)
 	listed := decodeListedVersions(m.state.Setting(key))
 	if cmp.Or(task.GetTenant(), object.GetTenant(), instance.Tenant) != instance.Tenant || task == nil && m.IsLostSequence(instance.TaskId) ||
-		instance.Epoch < object.GetContent().GetEpoch() || slices.Contains(listed.DiscardedEpochs, instance.Epoch) {
+		instance.Logs == nil || task == nil && hasEpoch(object.GetUnsavedLogs(), instance.Logs.Epoch) || hasEpoch(listed.UnsavedLogs, instance.Logs.Epoch) {
 		return nil
 	}
-	listed.DiscardedEpochs = append(listed.DiscardedEpochs, instance.Epoch)
+	listed.UnsavedLogs = append(listed.UnsavedLogs, instance.Logs)
 	transaction := m.committer.NewTransaction(now)
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, key, listed)}
 	return m.committer.Commit(transaction)

@@ -77,3 +77,14 @@ func toTaskName(task *ledgerpb.Task) *umbrav1.TaskName {
 func toTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMilli(unixMilliseconds))
 }
+
+// HasCountersOfBackup reports whether finished is from the backup of the last restore, which has not raised its counters.
+func (m *Manager) HasCountersOfBackup(finished *ledgerpb.Task) bool {
+	restoreTime := m.readReportSummary().GetRestoreTime().AsTime().UnixMilli()
+	return finished.SubmittedAt < restoreTime && finished.Revision < uint64(restoreTime)
+}
+
+// ReportRepeatedRequeue makes transaction list task among those that may run again.
+func ReportRepeatedRequeue(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
+	addReportPart(transaction, &umbrav1.RestoreReport{MayRunAgain: []*umbrav1.TaskName{toTaskName(task)}})
+}
