@@ -10,3 +10,4 @@ The runs here shared 20 cores with other work, at a load average of 180 to 300. 
 | A leader's memory grows by 85 MB a minute after a stall | 3,000 tasks a second offered on 640 cells with a retention of 60 s; all servers paused for 75 s | Not repeated. The three had 686 to 884 MB before, at most 1,140 MB after, and 847 to 910 MB nine minutes later. |
 | Audit, usage and join-token records are never deleted | Read, for join tokens | Left as it is. Each is one small record of an operator's call, and it is what refuses a token's second use. |
 | Round trips of seconds leave a shard without a leader | Not tried | Outside the condition on time. A sample of a clock is unusable beyond 1 s. |
+| Late limits, and ledger time ahead, after a restart with a million tasks | One run | Inconclusive: the servers were restarted while the tasks were still being submitted, and the run timed out. |
