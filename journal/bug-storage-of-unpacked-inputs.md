@@ -11,6 +11,7 @@ for the archive, then into all of their tenant's. A strict cell deadlocks, becau
 **Fix.** Only the ledger gives out storage, and a task waits only for its whole footprint.
 
 - A cell reads an archive without writing, and reports its size. The planner stores that in `Spec.unpacked_bytes`, which an instance holds like its memory.
+- The archive is needed only before the job starts, and a version in transit only afterwards, so the smaller of these two reservations counts toward the size. The target of a move needs both.
 - If the cell lacks the storage, the planner fences the instance, deletes its empty object, and plans the task again. That counts as no attempt and no restart.
 - The cell never writes beyond the reservation. The measurement follows no symlink and counts a repeated layer once. If it proves too low, the cell asks for half as much again, and starts afresh.
 

@@ -150,7 +150,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.MoveCount += int(sign)
 	}
 	c.ReservedMemory += sign * getHeldFootprint(task).Memory
-	c.ReservedStorage += sign * task.Spec.UnpackedBytes
+	c.ReservedStorage += sign * GetUnpackedStorage(task, c.Name)
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 	}

@@ -58,7 +58,7 @@ func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
 func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Load{Memory: spec.MemoryBytes, Storage: spec.UnpackedBytes, Slots: 1}
+	return timeline.Load{Memory: spec.MemoryBytes, Storage: getInstanceStorage(spec), Slots: 1}
 }
 
 // getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
@@ -80,7 +80,7 @@ func GetOccupation(task *ledgerpb.Task, cellName string) timeline.Grant {
 	occupation, segments := timeline.Grant{End: timeline.Forever, Load: getHeldFootprint(task)}, task.Reservation
 	switch {
 	case task.Cell != cellName:
-		segments = task.Move.Reservation
+		segments, occupation.Load.Storage = task.Move.Reservation, GetUnpackedStorage(task, cellName)
 	case HasAdvanceReservation(task):
 		occupation.Start = segments[0].Start
 	case !IsStarted(task):
@@ -211,7 +211,7 @@ func (s *State) checkOccupancy(change *Change) error {
 func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	cellName := task.GetCell()
 	if IsStarted(old) {
-		if IsStarted(task) && task.Spec.UnpackedBytes > old.Spec.UnpackedBytes && s.cells.Get(cellName).GetVacancy().Storage < 0 {
+		if IsStarted(task) && getInstanceStorage(task.Spec) > getInstanceStorage(old.Spec) && s.cells.Get(cellName).GetVacancy().Storage < 0 {
 			return fmt.Errorf("cell %q lacks the storage for unpacked_bytes=%d: %w", cellName, task.Spec.UnpackedBytes, ErrOvercommitted)
 		}
 		cellName = task.GetMove().GetTarget()

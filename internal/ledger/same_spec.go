@@ -82,7 +82,7 @@ func undoRevisions(stored, submitted *ledgerpb.Spec) {
 			stored.MaxDuration, stored.MayOverrun = original.MaxDuration, original.MayOverrun
 		}
 	}
-	stored.Original, stored.Revision, stored.UnpackedBytes = nil, 0, 0
+	stored.Original, stored.Revision, stored.UnpackedBytes, stored.CoveredUnpackedBytes = nil, 0, 0, 0
 	if stored.Pipeline != nil {
 		stored.Pipeline.BlockerIds = nil
 	}

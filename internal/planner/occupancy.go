@@ -26,6 +26,7 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	if !ledger.NeedsObject(task.Spec) {
 		return footprint
 	}
+	footprint.Storage = ledger.GetUnpackedStorage(task, cell.name)
 	object := p.state.Object(task.Id)
 	if ledger.FindReplica(object, cell.name) != nil {
 		return footprint
@@ -56,12 +57,21 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetVacancy()); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}
-	if occupation.Load.Storage > task.Spec.UnpackedBytes && !lifecycle.IsImmediate(now, occupation.Start) {
-		if shortfall, _ := cell.Timeline.FindShortfall(replication.GetStorageRequirement(now, task, occupation)); shortfall.IsFound() {
-			return lifecycle.ToCause(shortfall)
-		}
+	if shortfall := findStorageWait(now, &cell.Timeline, task, occupation); shortfall.IsFound() {
+		return lifecycle.ToCause(shortfall)
 	}
 	return p.replicas.CheckCopyStorage(now, task, cell.Cell, occupation)
+}
+
+// findStorageWait returns the storage that budget lacks before occupation, if that is a window in the future.
+func findStorageWait(now int64, budget *timeline.Timeline, task *ledgerpb.Task, occupation timeline.Grant) timeline.Shortfall {
+	if occupation.Load.Storage == 0 || lifecycle.IsImmediate(now, occupation.Start) {
+		return timeline.Shortfall{Resource: timeline.NoResource}
+	}
+	requirement := replication.GetStorageRequirement(now, task, occupation)
+	requirement.Load.Storage = occupation.Load.Storage
+	shortfall, _ := budget.FindShortfall(requirement)
+	return shortfall
 }
 
 // relocateStorageReservations moves the storage that advance reservations of other cells hold on a cell that leaves service.

@@ -151,6 +151,9 @@ func (c *cellPlan) fitIncoming(task *ledgerpb.Task, fixed *timeline.Timeline, de
 		return false
 	}
 	c.incomingOccupation = demand.GetOccupation(c.incoming)
+	if task.Spec.UnpackedBytes > 0 && findStorageWait(c.now, fixed, task, c.incomingOccupation).IsFound() {
+		return false
+	}
 	_, lacksCopies := c.planner.replicas.CheckCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
 	return !lacksCopies && c.evictCandidates(task, c.incomingOccupation)
 }

@@ -24,9 +24,9 @@ func (p *Planner) reserveUnpackedBytes(now int64, cellName string, report *ledge
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "unpacked_bytes needs version 3 of the directory")
 	}
 	task := lifecycle.CopyTask(old)
-	ledger.ReviseSpec(task).UnpackedBytes = min(report.UnpackedBytes, maxUnpackedBytes)
+	ledger.SetUnpackedBytes(task, min(report.UnpackedBytes, maxUnpackedBytes))
 	transaction, cell := p.committer.NewTransaction(now, task), p.state.Cell(cellName)
-	growth := timeline.Load{Storage: task.Spec.UnpackedBytes - old.Spec.UnpackedBytes}
+	growth := ledger.GetInstanceFootprint(task.Spec).Minus(ledger.GetInstanceFootprint(old.Spec))
 	shortfall := growth.FindShortfall(cell.GetVacancy())
 	if end := ledger.GetOccupation(old, cellName).End; !shortfall.IsFound() && now < end {
 		shortfall, _ = cell.Timeline.FindShortfall(timeline.Grant{Start: now, End: end, Load: growth})

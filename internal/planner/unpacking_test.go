@@ -54,6 +54,32 @@ func TestTasksThatFillTheStorageUnpackTheirInputsInTurns(t *testing.T) {
 	}
 }
 
+func TestUnpackedInputUsesTheReservationOfItsArchiveExceptDuringAMove(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	task := s.submit("job", 10, minute, hour, asProgramWithState(1000), func(spec *pb.Spec) {
+		spec.Inputs = []*pb.Input{{Artifact: "tree", SizeBytes: 600, Form: pb.InputForm_INPUT_FORM_DIRECTORY}}
+	})
+
+	s.execute(newUnpackingCommand(task, 700))
+
+	expectEqual(t, "storage of the job's cell", s.state.Cell(task.Cell).ReservedStorage, 2700)
+	expectEqual(t, "storage on a target, beside the object", ledger.GetUnpackedStorage(s.tasks["job"], "target"), 700)
+}
+
+func TestNoWindowWaitsForTheStorageOfUnpackedInputs(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for _, requestID := range []string{"first", "second"} {
+		s.execute(newUnpackingCommand(s.submit(requestID, 10, minute, hour, asProgramWithState(cellStorage/16)), cellStorage*5/8))
+	}
+	s.advance(5 * second)
+	s.expectReservedWindow("second", false)
+
+	s.cancel("first")
+	s.advance(second)
+
+	s.expectStatus("second", pb.Status_STATUS_STARTED)
+}
+
 func TestTaskWhoseInputsNoCellCanUnpackIsRejected(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.execute(newUnpackingCommand(s.submit("job", 10, minute, hour, asProgramWithState(1000)), cellStorage))

@@ -24,7 +24,7 @@ func (c *Cell) SumReservedBytes() (byteCount int64) {
 		byteCount += o.record.GetReservedBytes()
 	}
 	for _, j := range c.jobs.all {
-		byteCount += j.task.GetSpec().GetUnpackedBytes()
+		byteCount += ledger.GetUnpackedStorage(j.task, c.config.Name)
 	}
 	return byteCount
 }

@@ -445,8 +445,10 @@ type Spec struct {
 	Revision uint32 `protobuf:"varint,83,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The storage that an instance needs to unpack its image and directory inputs. 0 until an UnpackingReport sets it.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The part of unpacked_bytes that the task's object already reserves; see ledger.SetUnpackedBytes.
+	CoveredUnpackedBytes int64 `protobuf:"varint,151,opt,name=covered_unpacked_bytes,json=coveredUnpackedBytes,proto3" json:"covered_unpacked_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -692,6 +694,13 @@ func (x *Spec) GetRevision() uint32 {
 func (x *Spec) GetUnpackedBytes() int64 {
 	if x != nil {
 		return x.UnpackedBytes
+	}
+	return 0
+}
+
+func (x *Spec) GetCoveredUnpackedBytes() int64 {
+	if x != nil {
+		return x.CoveredUnpackedBytes
 	}
 	return 0
 }
@@ -4412,7 +4421,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
-	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xfa\t\n" +
+	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xb1\n" +
+	"\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -4449,7 +4459,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05array\x18Q \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x123\n" +
 	"\boriginal\x18R \x01(\v2\x17.umbra.ledger.AmendmentR\boriginal\x12\x1a\n" +
 	"\brevision\x18S \x01(\rR\brevision\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x1a9\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x125\n" +
+	"\x16covered_unpacked_bytes\x18\x97\x01 \x01(\x03R\x14coveredUnpackedBytes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +

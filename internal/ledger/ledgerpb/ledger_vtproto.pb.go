@@ -208,6 +208,13 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoveredUnpackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredUnpackedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UnpackedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
 		i--
@@ -3889,6 +3896,9 @@ func (m *Spec) SizeVT() (n int) {
 	if m.UnpackedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
 	}
+	if m.CoveredUnpackedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoveredUnpackedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6499,6 +6509,25 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnpackedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredUnpackedBytes", wireType)
+			}
+			m.CoveredUnpackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredUnpackedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

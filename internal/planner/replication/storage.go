@@ -126,7 +126,7 @@ func (m *Manager) HasStorageForPoints(task *ledgerpb.Task, cellName string) bool
 	}
 	hasRoom := func(name string, byteCount int64) bool {
 		if old := m.state.Task(task.Id); name == cellName && (!ledger.IsStarted(old) || name != old.Cell && name != old.Move.GetTarget()) {
-			byteCount += task.Spec.UnpackedBytes
+			byteCount += ledger.GetUnpackedStorage(task, name)
 		}
 		return m.state.Cell(name).GetVacancy().Storage >= byteCount
 	}
