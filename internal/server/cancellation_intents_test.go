@@ -2,13 +2,16 @@ package server
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -91,4 +94,27 @@ func TestCancellationIsAuditedOnceOnEachShard(t *testing.T) {
 	if entryCount != 2 {
 		t.Errorf("the audit log has %d cancellations, expected 2", entryCount)
 	}
+}
+
+func TestCancellationThatOneShardRefusesDoesNotClaimToHaveChangedNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	shards, caller := c.nodes["s0"].server.shards, c.newCaller("operator")
+	registration := &ledgerpb.Registration{Cell: "p1-c0", Platform: "p1", Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}
+	require.Value(shards.Execute(ctx, 1, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: registration}}))
+	c.killServer("s1")
+	require.NoError(t, RecoverShard(ctx, c.nodes["s1"].config, 1))
+	c.startServer("s1")
+	require.WaitUntil(t, "shard 1 reconciles", func() bool {
+		setting, err := shards.ReadSetting(ctx, 1, ledger.ReconcilingKey)
+		return err == nil && setting.Revision != 0
+	})
+
+	var err error
+	require.WaitUntil(t, "shard 1 refuses the cancellation", func() bool {
+		_, err = umbrav1.NewTaskServiceClient(caller.connection).CancelTasks(ctx, &umbrav1.CancelTasksRequest{Tenant: testTenant, Group: "run"}, client.NewTokenOption(caller.token))
+		return err == nil || strings.Contains(err.Error(), "inventory")
+	})
+
+	requireCode(t, codes.Unavailable, err)
 }

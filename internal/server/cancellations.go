@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -19,7 +20,7 @@ import (
 const cancellationPollInterval = 20 * time.Millisecond
 
 // CancelTasks commits a cancellation on every shard, and waits until each has finished it. A shard does so without this server.
-func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTasksRequest) (*umbrav1.CancelTasksResponse, error) {
+func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTasksRequest) (_ *umbrav1.CancelTasksResponse, err error) {
 	origin := getCaller(ctx)
 	tenant, err := origin.resolveTenant(request.Tenant)
 	if err != nil {
@@ -38,6 +39,12 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 		TaskCall: &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: callID},
 		Kind:     &ledgerpb.Command_CancelTasks{CancelTasks: &ledgerpb.CancelTasksCommand{CallId: callID, Cancellation: cancellation}},
 	}
+	defer func() {
+		// resource_exhausted promises that nothing has changed, but an intent or another shard may have the cancellation.
+		if status.Code(err) == codes.ResourceExhausted && s.loadView().ShardCount > 1 {
+			err = status.Errorf(codes.Unavailable, "the cancellation is incomplete, and may take effect without a retry: %s", status.Convert(err).Message())
+		}
+	}()
 	s.cancelDuringOutage(ctx, command)
 	isComplete, err := s.exchangeCompletion(ctx, tenant, ledgerpb.Refusal_REFUSAL_NONE)
 	if err != nil {
