@@ -165,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The dashboard showed what was not so | [bug-dashboard-statements](bug-dashboard-statements.md) |
 | A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
 | A dead server let the last known live one be removed | [bug-dead-server-passes-removal-check](bug-dead-server-passes-removal-check.md) |
+| A dead shard froze the quota shares of the others | [bug-dead-shard-freezes-quota-shares](bug-dead-shard-freezes-quota-shares.md) |
 | A job that lost its quota stayed deferred past its deadline | [bug-deferral-without-timer](bug-deferral-without-timer.md) |
 | A delayed call hit a later task after the shards had changed | [bug-delayed-call-after-resharding](bug-delayed-call-after-resharding.md) |
 | A delayed cancellation or denial undid a requeue | [bug-delayed-call-undoes-requeue](bug-delayed-call-undoes-requeue.md) |
@@ -194,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A plan asked another shard than its submission | [bug-plan-uses-other-shard](bug-plan-uses-other-shard.md) |
 | A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
 | Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
+| A refused cancellation took effect later | [bug-refused-cancellation-takes-effect](bug-refused-cancellation-takes-effect.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
 | A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
