@@ -12,3 +12,6 @@ another release while 0.1.0 led the shard.
 such a task has the mode and the time limit of 0.1.0 through whichever server it arrives.
 
 **Test.** `TestResubmissionWithOnlySecretsMatchesAfterKeyRotation` and `TestSpecHasOnlyFieldsOfTheFirstReleaseUntilTheUpgrade`.
+
+**After an update** of `max_duration`, the retry of a program that 0.1.0 had accepted was still refused, as an independent test of the whole system found. The comparison with the original
+time limit now ignores the same flag. The test is `TestRetryRepeatsASpecOfTheFirstReleaseAfterAnUpdateOfItsTimeLimit`.

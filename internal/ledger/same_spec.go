@@ -33,10 +33,11 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 		return true
 	}
 	normalizedStored, normalizedSubmitted := normalizeSpec(stored), normalizeSpec(submitted)
-	undoRevisions(normalizedStored, submitted)
-	undoRevisions(normalizedSubmitted, submitted)
-	if stored.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED || submitted.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED {
-		// 0.1.0 did not record whether max_duration was omitted or equal to duration.
+	// 0.1.0 did not record whether max_duration was omitted or equal to duration.
+	ignoresOverrun := stored.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED || submitted.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
+	undoRevisions(normalizedStored, submitted, ignoresOverrun)
+	undoRevisions(normalizedSubmitted, submitted, ignoresOverrun)
+	if ignoresOverrun {
 		normalizedStored.MayOverrun = normalizedSubmitted.MayOverrun
 	}
 	return proto.Equal(normalizedStored, normalizedSubmitted)
@@ -70,7 +71,7 @@ func ApplyAmendment(spec *ledgerpb.Spec, amendment *ledgerpb.Amendment) {
 
 // undoRevisions removes from stored, a copy, what the planner has added to it. An amended
 // field gets its original value if submitted has that, so either value repeats the submission.
-func undoRevisions(stored, submitted *ledgerpb.Spec) {
+func undoRevisions(stored, submitted *ledgerpb.Spec, ignoresOverrun bool) {
 	if original := stored.Original; original != nil {
 		if submitted.Deadline == original.Deadline {
 			stored.Deadline = original.Deadline
@@ -78,7 +79,7 @@ func undoRevisions(stored, submitted *ledgerpb.Spec) {
 		if submitted.Priority == original.Priority {
 			stored.Priority = original.Priority
 		}
-		if submitted.MaxDuration == original.MaxDuration && submitted.MayOverrun == original.MayOverrun {
+		if submitted.MaxDuration == original.MaxDuration && (ignoresOverrun || submitted.MayOverrun == original.MayOverrun) {
 			stored.MaxDuration, stored.MayOverrun = original.MaxDuration, original.MayOverrun
 		}
 	}

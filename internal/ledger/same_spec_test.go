@@ -44,3 +44,12 @@ func TestRetryWithoutMaxDurationMatchesOnlyASpecThatMayHaveHadNone(t *testing.T)
 		}
 	}
 }
+
+func TestRetryRepeatsASpecOfTheFirstReleaseAfterAnUpdateOfItsTimeLimit(t *testing.T) {
+	exec := &umbrav1.ExecJob{Command: []string{"true"}}
+	stored := &ledgerpb.Spec{Exec: exec, Duration: 5, MaxDuration: 9, Original: &ledgerpb.Amendment{MaxDuration: 5}}
+	submitted := &ledgerpb.Spec{Exec: exec, CheckpointMode: umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, Duration: 5, MaxDuration: 5, MayOverrun: true}
+	if !ledger.IsSameSpec(stored, submitted) {
+		t.Errorf("%v does not repeat %v", submitted, stored)
+	}
+}
