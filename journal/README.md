@@ -245,6 +245,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
 | A job stayed on a failing cell while its target staged inputs | [bug-staging-delays-evacuation](bug-staging-delays-evacuation.md) |
 | A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
+| A job that waited for quota stayed on a drained cell | [bug-suspended-job-blocks-drain](bug-suspended-job-blocks-drain.md) |
 | A restarted job took memory that it had released | [bug-restarted-ended-job-overcommits-memory](bug-restarted-ended-job-overcommits-memory.md) |
 | A quota preemption fenced a job without its stop signal | [bug-quota-preemption-skips-save](bug-quota-preemption-skips-save.md) |
 | The maintenance of a whole platform stranded its jobs | [bug-platform-maintenance-strands-jobs](bug-platform-maintenance-strands-jobs.md) |

@@ -66,8 +66,9 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			target, displaced, found = m.placer.FindOverrunPlacement(now, task)
 		}
 		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
-		// unless that would save none of its work. Any other job continues in place, and delays the drain.
-		canMove := found || isFailing && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) <= task.Spec.Power*handoffMargin
+		// unless that would save none of its work. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
+		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
+		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
 		if canMove && m.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, displaced...) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
