@@ -66,6 +66,7 @@ func (c *Client) UploadArtifact(ctx context.Context, tenant, name string, conten
 }
 
 // UploadDirectory is UploadArtifact for a tree, such as an os.DirFS, which a job then sees as a directory.
+// It omits FIFOs, sockets and devices.
 func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree fs.FS, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
 	file, err := os.CreateTemp("", "umbra-*.tar")
 	if err != nil {
@@ -74,7 +75,7 @@ func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree 
 	defer os.Remove(file.Name())
 	defer file.Close()
 	archive := tar.NewWriter(contextWriter{ctx, file})
-	if err := errors.Join(archive.AddFS(tree), archive.Close()); err != nil {
+	if err := errors.Join(archive.AddFS(archivableTree{tree}), archive.Close()); err != nil {
 		return nil, fmt.Errorf("archive the directory: %w", err)
 	}
 	sizeBytes, err := file.Seek(0, io.SeekEnd)

@@ -51,7 +51,7 @@ func uploadPath(ctx context.Context, cluster *connection, localPath, name string
 	}
 	name = cmp.Or(name, filepath.Base(absolutePath))
 	if info.IsDir() {
-		return cluster.UploadDirectory(ctx, cluster.tenant, name, os.DirFS(localPath), onProgress)
+		return cluster.UploadDirectory(ctx, cluster.tenant, name, localTree(localPath), onProgress)
 	} else if !info.Mode().IsRegular() {
 		return nil, newUsageError("%s is neither a regular file nor a directory", localPath)
 	}

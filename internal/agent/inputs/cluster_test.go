@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -81,7 +82,7 @@ func TestInputsOnARunningCluster(t *testing.T) {
 	t.Run("unpacked storage", c.testUnpackedStorage)
 	for name, test := range map[string]func(*testing.T){
 		"shared input": c.testSharedInput, "directory": c.testDirectory, "image": c.testImage,
-		"secret": c.testSecret, "downloads and usage": c.testDownloadsAndUsage,
+		"secret": c.testSecret, "unusual local files": c.testUnusualLocalFiles, "downloads and usage": c.testDownloadsAndUsage,
 		"times": c.testInputTimes, "long path": c.testLongPath, "locks and change times": c.testJobsShareNoLockOrChangeTime,
 	} {
 		t.Run(name, test)
@@ -152,6 +153,14 @@ func (c testCluster) testImage(t *testing.T) {
 	if task := c.runTask(t, "image", spec, "yes spec\nls\nsh\n"); task.Spec.Image != "image" || len(task.Spec.Inputs) > 0 {
 		t.Errorf("spec = %v, expected the image and no input", task.Spec)
 	}
+}
+
+func (c testCluster) testUnusualLocalFiles(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "caf\xe9")
+	require.NoError(t, errors.Join(os.Mkdir(directory, 0o700), os.WriteFile(directory+"/\xe8", []byte("content"), 0o600),
+		os.Symlink("\xe8", directory+"/link"), syscall.Mkfifo(directory+"/fifo", 0o600)))
+	require.Value(c.RunCommand(t, "artifact", "upload", "--tenant", clustertest.TenantName, filepath.Dir(directory), "--name", "unusual"))
+	c.runTask(t, "unusual", newSpec(`cat /umbra/inputs/unusual/$(printf 'caf\351')/*`, "unusual"), "contentcontent")
 }
 
 func (c testCluster) testUnpackedStorage(t *testing.T) {

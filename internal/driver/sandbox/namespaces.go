@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -95,12 +97,22 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := coverSharedDirectories(spec); err != nil {
 		return err
 	}
+	// An image or the inputs may have more entries than a process has descriptors, so those are cloned one at a time.
+	shared, err := os.OpenFile(cmp.Or(spec.SharedDirectory, "/"), unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer shared.Close()
+	findSharedName := func(entry rootEntry) (string, bool) {
+		name, hasPrefix := strings.CutPrefix(entry.source, spec.SharedDirectory+"/")
+		return name, hasPrefix && spec.SharedDirectory != ""
+	}
 	mounts := map[string]*os.File{}
 	for target, entry := range entries {
-		if entry.isSymlink {
+		if _, isShared := findSharedName(entry); entry.isSymlink || isShared {
 			continue
 		}
-		mount, err := cloneMount(entry.source, !entry.isWritable)
+		mount, err := cloneMount(unix.AT_FDCWD, entry.source, !entry.isWritable)
 		if err != nil {
 			return fmt.Errorf("mount %s: %w", entry.source, err)
 		}
@@ -121,6 +133,8 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 		var err error
 		if entry := entries[target]; entry.isSymlink {
 			err = os.Symlink(entry.source, "."+target)
+		} else if name, isShared := findSharedName(entry); isShared {
+			err = bindMount(shared, name, "."+target, !entry.isWritable)
 		} else {
 			err = attachMount(mounts[target], "."+target)
 		}
@@ -138,9 +152,18 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 	return os.NewSyscallError("mount_setattr", unix.MountSetattr(unix.AT_FDCWD, "/", 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
 }
 
-// cloneMount returns a detached bind mount of source and the mounts below it.
-func cloneMount(source string, isReadOnly bool) (*os.File, error) {
-	descriptor, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+func bindMount(parent *os.File, source, target string, isReadOnly bool) error {
+	mount, err := cloneMount(int(parent.Fd()), source, isReadOnly)
+	if err != nil {
+		return err
+	}
+	defer mount.Close()
+	return attachMount(mount, target)
+}
+
+// cloneMount returns a detached bind mount of source, which may be relative to parentDescriptor, and the mounts below it.
+func cloneMount(parentDescriptor int, source string, isReadOnly bool) (*os.File, error) {
+	descriptor, err := unix.OpenTree(parentDescriptor, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
 	if err != nil {
 		return nil, os.NewSyscallError("open_tree", err)
 	}

@@ -3,8 +3,10 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -177,8 +179,15 @@ func (c boundedConnectCodec) UnmarshalRead(ctx context.Context, source io.Reader
 	if needsCount(len(data), message) && c.countFields(data, message) > maxRequestFields {
 		return errTooManyFields
 	}
-	return shortenError(c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message))
+	err = c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message)
+	if err != nil && bytes.Contains(data, []byte(`"secrets"`)) {
+		err = errors.New(quotedValuePattern.ReplaceAllString(err.Error(), "$1"))
+	}
+	return shortenError(err)
 }
+
+// quotedValuePattern matches the end of an error of protojson that quotes a value. Its first group omits the value.
+var quotedValuePattern = regexp.MustCompile(`(?s)(unexpected (?:token|character)|invalid (?:escape code|character|value(?: for \w+ field \w+)?)).*`)
 
 // countBinaryFields counts up to the first malformed field, which the decoder then reports.
 func countBinaryFields(data []byte, message any) int {

@@ -75,3 +75,13 @@ func FuzzCountBinaryFields(f *testing.F) {
 		}
 	})
 }
+
+func TestDecodingErrorQuotesNoSecret(t *testing.T) {
+	for _, secrets := range []string{`"KEY=987654"`, `{"KEY": 987654}`, `{"KEY": x987654}`, `{"KEY": "\u98765"987654}`} {
+		request := strings.NewReader(`{"spec": {"exec": {"secrets": ` + secrets + `}}}`)
+		err := boundedConnectCodec{connectproto.NewJSONCodec(), countJSONFields}.UnmarshalRead(t.Context(), request, &umbrav1.SubmitTaskRequest{})
+		if err == nil || strings.Contains(err.Error(), "9876") || !strings.Contains(err.Error(), "line 1:") {
+			t.Errorf("secrets=%s: error = %v, expected the position without the value", secrets, err)
+		}
+	}
+}
