@@ -63,3 +63,13 @@ func UnbindInputs(task *ledgerpb.Task) {
 		}
 	}
 }
+
+// GetRequeuedTask returns the transaction's RequeuedTask, which may be nil, with the decision that clients have seen.
+func GetRequeuedTask(transaction *ledgerpb.Transaction) *ledgerpb.Task {
+	if transaction.RequeuedDecision == nil {
+		return transaction.RequeuedTask
+	}
+	task := CopyMessage(transaction.RequeuedTask)
+	task.Decision = transaction.RequeuedDecision
+	return task
+}

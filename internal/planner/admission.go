@@ -117,15 +117,14 @@ func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*le
 
 // requireApproval decides task, a new record, if it needs an approval, and reports whether it does.
 func (p *Planner) requireApproval(now int64, task *ledgerpb.Task) bool {
-	threshold := p.state.Policy().ApprovalThreshold
-	if threshold <= 0 || task.Spec.Power <= threshold || task.Approved {
+	cause, isRequired := p.findApprovalCause(task)
+	if !isRequired {
 		return false
 	}
-	cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold)
 	if now < lifecycle.ComputeExpiry(task) {
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
 	} else {
-		lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
+		lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = cause.Available
 	}
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 var taskUpdated = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_UPDATED}
@@ -166,8 +167,12 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, or is still rejecting the tasks that depend on %q", finished.RequestId)
 	}
 	predecessor := ledger.ReplaceSpec(finished, nil)
+	// A restore may have lost an earlier requeue, and the versions and epochs that followed it.
+	if p.replicas.HasCountersOfBackup(finished) {
+		replication.RaiseTaskCounters(finished.FinishedAt, now, predecessor)
+		predecessor.Epoch = finished.Epoch
+	}
 	if predecessor.Epoch != 0 {
-		// A restore may have lost an earlier requeue, and the epochs that followed it.
 		predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	}
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
@@ -186,6 +191,9 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	}
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	transaction.RequeuedTask = predecessor
+	if predecessor.Decision != finished.Decision {
+		transaction.RequeuedDecision = finished.Decision
+	}
 	if refusal := p.replicas.ReopenObject(transaction, task); refusal != nil {
 		return refusal
 	}

@@ -47,3 +47,27 @@ func TestNoticeRepeatsTheRequeueOfATaskThatHasNotRun(t *testing.T) {
 		expectEqual(t, "length of may_run_again", len(s.readRestoreReport().MayRunAgain), 1)
 	}
 }
+
+func TestRequeueAfterARestoreRepeatsNoVersion(t *testing.T) {
+	s, _ := newShardWithRejectedJob(t)
+	s.restore(minute)
+	s.finishRestoreWith(&pb.InventoryReport{})
+	s.submit("later", 200, hour, minute, asProgram)
+
+	for _, requestID := range []string{"job", "later"} {
+		task := s.tryWithFinished(newRequeueCommand(requestID, &pb.Amendment{Deadline: s.now + 10*hour})).Task
+		if hasJumped := min(task.Revision, task.Decision.Version) > minute; hasJumped != (requestID == "job") {
+			t.Errorf("%s: revision = %d and version = %d, expected a jump only for the task of the backup", requestID, task.Revision, task.Decision.Version)
+		}
+	}
+}
+
+func TestRepeatedRequeueSupersedesTheBackupsDecision(t *testing.T) {
+	s, task := newShardWithRejectedJob(t)
+	s.restore(minute)
+
+	s.planner.RepeatLostRequeue(s.now, task, newStoredCheckpoint(task, 1, 1, 0), nil)
+
+	transaction := s.planner.committer.TakeChanges()[0].Transaction
+	expectEqual(t, "superseded version", ledger.GetRequeuedTask(transaction).Decision.Version, 1)
+}

@@ -166,7 +166,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		lifecycle.DecideTask(now, task, replication.RestoredCause)
 	}
 	transaction := p.committer.NewTransaction(now, task)
-	transaction.RequeuedTask = predecessor
+	transaction.RequeuedTask, transaction.RequeuedDecision = predecessor, finished.Decision
 	replication.ReportRepeatedRequeue(transaction, task)
 	if ledger.NeedsObject(task.Spec) {
 		object := p.replicas.IncludeObject(transaction, task)

@@ -66,7 +66,7 @@ func (s *Store) readRequeuedTask(id uint64) (task *ledgerpb.Task, err error) {
 
 // getPredecessor returns the record that the task with the given index in the change's transaction replaces, or nil.
 func getPredecessor(change *ledger.Change, index int) *ledgerpb.Task {
-	if requeued := change.Transaction.RequeuedTask; requeued != nil && requeued.Id == change.Transaction.Tasks[index].Id {
+	if requeued := ledger.GetRequeuedTask(change.Transaction); requeued != nil && requeued.Id == change.Transaction.Tasks[index].Id {
 		return requeued
 	}
 	return change.Tasks[index].Old

@@ -276,9 +276,11 @@ type Transaction struct {
 	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
 	RewindsTime bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
 	// The final record, without its spec, of a finished task that tasks returns to the live state.
-	RequeuedTask  *Task `protobuf:"bytes,80,opt,name=requeued_task,json=requeuedTask,proto3" json:"requeued_task,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequeuedTask *Task `protobuf:"bytes,80,opt,name=requeued_task,json=requeuedTask,proto3" json:"requeued_task,omitempty"`
+	// The last decision of requeued_task as clients saw it, if a restore has raised the version in that record.
+	RequeuedDecision *Decision `protobuf:"bytes,85,opt,name=requeued_decision,json=requeuedDecision,proto3" json:"requeued_decision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -391,6 +393,13 @@ func (x *Transaction) GetRewindsTime() bool {
 func (x *Transaction) GetRequeuedTask() *Task {
 	if x != nil {
 		return x.RequeuedTask
+	}
+	return nil
+}
+
+func (x *Transaction) GetRequeuedDecision() *Decision {
+	if x != nil {
+		return x.RequeuedDecision
 	}
 	return nil
 }
@@ -4408,7 +4417,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x87\x04\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xcc\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4421,7 +4430,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
-	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xb1\n" +
+	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
+	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\"\xb1\n" +
 	"\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
@@ -4941,67 +4951,68 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	37, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
 	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	43, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	42, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	10, // 10: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	44, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	45, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	9,  // 13: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	6,  // 14: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	46, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	7,  // 16: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	43, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	0,  // 18: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 19: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 20: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	21, // 21: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	14, // 22: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	24, // 23: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	25, // 24: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	20, // 25: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	17, // 26: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 27: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	11, // 28: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	13, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	12, // 30: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	24, // 31: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 32: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	47, // 33: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	48, // 34: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	49, // 35: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 36: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	13, // 37: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	50, // 38: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 39: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 40: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	51, // 41: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	14, // 42: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	48, // 43: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 44: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 45: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 46: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 47: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 48: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	33, // 49: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 50: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 51: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	36, // 52: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 53: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 54: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 55: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 56: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 57: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 58: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 59: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 60: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	36, // 61: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 62: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 63: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	43, // 9: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	42, // 10: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	10, // 11: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	44, // 12: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	45, // 13: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	9,  // 14: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	6,  // 15: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	46, // 16: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	7,  // 17: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	43, // 18: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	0,  // 19: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 20: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 21: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	21, // 22: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	14, // 23: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	24, // 24: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 25: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	20, // 26: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	17, // 27: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 28: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	11, // 29: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	13, // 30: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	12, // 31: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	24, // 32: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 33: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	47, // 34: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	48, // 35: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	49, // 36: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 37: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	13, // 38: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	50, // 39: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 40: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 41: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	51, // 42: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	14, // 43: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	48, // 44: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 45: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 46: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 47: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 48: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 49: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	33, // 50: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 51: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 52: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	36, // 53: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 54: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 55: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 56: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 57: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 58: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 59: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 60: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 61: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	36, // 62: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 63: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 64: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
