@@ -8,7 +8,9 @@ commits the others beside its earlier state. An agent of 0.1.0 stored a failure'
 **Fix.** `ReopenObject` refuses a checkpoint for which `ledger.CountOutputsAhead` is positive, and says to submit the task anew.
 Replacing those outputs would break the promise that a committed output never changes, and keeping them would mix two runs.
 
-**Cost.** A job whose declared outputs are reproducible could be requeued in that case before, and now cannot. A result that
-an earlier release stored with a state has no count, so its requeue is still accepted.
+**Cost.** A job whose declared outputs are reproducible could be requeued in that case before, and now cannot.
 
-**Test.** `TestRequeueResumesOnlyFromAStateThatCoversTheOutputs`.
+**Earlier results.** An independent test of a rolling upgrade requeued a job that had timed out on c299a07, whose results have no count. A server of that release set `state_epoch` if a version repeated the state tree of its predecessor,
+so the outputs that such a version adds now count as ahead. That also refuses a job whose recovery point covered them. A result that an old agent reports to an upgraded server has neither mark, and is still accepted.
+
+**Test.** `TestRequeueResumesOnlyFromAStateThatCoversTheOutputs` and `TestOutputsBesideARepeatedStateOfAnEarlierReleaseAreAhead`.

@@ -11,6 +11,9 @@ func CountOutputsAhead(checkpoint *ledgerpb.Checkpoint) uint64 {
 	if len(checkpoint.GetContent().GetStateTree()) == 0 {
 		return checkpoint.GetOutputCount()
 	}
+	if checkpoint.StateEpoch != 0 { // An earlier release kept no count, but marked a state tree that repeats its predecessor's.
+		return uint64(len(checkpoint.NewOutputs))
+	}
 	return checkpoint.OutputsAheadCount
 }
 
