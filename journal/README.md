@@ -132,6 +132,8 @@ These describe the commits that they name.
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
+| Promises about restores | [promises-restores](promises-restores.md) |
+| Leads about restores | [leads-restores](leads-restores.md) |
 
 ## Bugs
 
@@ -242,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
+| A restore failed a running task with a discarded result | [bug-restore-adopts-discarded-result](bug-restore-adopts-discarded-result.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
 | A job stayed on a failing cell while its target staged inputs | [bug-staging-delays-evacuation](bug-staging-delays-evacuation.md) |
 | A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
@@ -300,9 +303,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
+| A restored stage read an earlier producer | [bug-restore-earlier-producer](bug-restore-earlier-producer.md) |
 | A restore gave a requeued stage an empty input | [bug-restore-empties-input](bug-restore-empties-input.md) |
 | A restore exhausted the history limit | [bug-restore-history-limit](bug-restore-history-limit.md) |
 | A restore dropped log lines | [bug-restore-log-lines](bug-restore-log-lines.md) |
+| A restore undid cancellations, updates and requeues | [bug-restore-loses-task-changes](bug-restore-loses-task-changes.md) |
 | A restore lost the data of a requeued task | [bug-restore-lost-requeue](bug-restore-lost-requeue.md) |
 | A restore that never ended held its task | [bug-restore-never-ends](bug-restore-never-ends.md) |
 | A restore revived an old limit | [bug-restore-old-limit](bug-restore-old-limit.md) |
@@ -316,6 +321,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A replaced disk's intact copies were deleted when it returned | [bug-returning-disk](bug-returning-disk.md) |
 | A scenario's approval could overtake its earlier denial | [bug-scenario-verdicts-overtake](bug-scenario-verdicts-overtake.md) |
 | An agent that restarted twice a day never scrubbed | [bug-scrub-after-restart](bug-scrub-after-restart.md) |
+| A revocation after a second restore left a node valid | [bug-second-restore-defeats-revocation](bug-second-restore-defeats-revocation.md) |
 | A second restore of a backup revived revoked tokens | [bug-second-restore-revives-token](bug-second-restore-revives-token.md) |
 | A second restore took versions back | [bug-second-restore](bug-second-restore.md) |
 | A second rotation kept the exposed key | [bug-second-rotation](bug-second-rotation.md) |

@@ -7,6 +7,6 @@
 **Cause.** The shard awaited only the agents in its backup, and a silent cell stayed durable until the platform timeout.
 
 **Fix.** It awaits every cell, and each platform that the directory assigns to it. A cell that never had an agent therefore needs `--force`.
-Nothing records how many cells a new platform has, so its first inventory ends the wait for it. A forced finish marks silent cells as lost.
+The backup does not say how many cells a new platform has, so the shard also awaits as many as the agents remember it to have had. A forced finish marks silent cells as lost.
 
-**Test.** `TestRestoreWaitsForAPlatformThatTheBackupLacks` and `TestCellWithoutInventoryHoldsNoDurableCopyAfterAForcedFinish`.
+**Test.** `TestRestoreWaitsForAPlatformThatTheBackupLacks`, `TestRestoreWaitsForAsManyCellsAsTheAgentsRemember` and `TestCellWithoutInventoryHoldsNoDurableCopyAfterAForcedFinish`.

@@ -7,6 +7,6 @@
 **Cause.** A result did not say how its job had ended. The report was one setting, which each inventory rewrote.
 
 **Fix.** A result's label has the exit, which the task adopts with version 3 of the directory. The audit has its long interval again. The
-lists are stored in parts, which stay in memory until the next restore. A cancellation is still lost: that of a waiting task never reaches a cell.
+lists are stored in parts, which stay in memory until the next restore. Cancellations needed [another fix](bug-restore-loses-task-changes.md).
 
 **Test.** `TestJobThatSucceededAfterTheBackupStaysSucceeded`, `TestRestoreGivesATaskTheOutcomeOfItsLastResult` and `TestRestoreReportListsEveryTaskOnce`.

@@ -9,6 +9,9 @@
 **Fix.** A surviving copy gains 4,096 revisions for each change that the backup lacks. A directory from the backup alone skips key generations, which
 invalidates every token until a surviving copy replaces it. If there is none, all tokens must be created again.
 
-Revoked nodes still return in that case. Invalidating their certificates likewise would disconnect every agent whose inventory the restore needs.
+Invalidating certificates likewise would disconnect every agent whose inventory the restore needs. But each node has the list of revoked nodes, and now
+returns it with each check of its credentials. A code that is keyed by the authority authenticates the list, so no node can revoke another. An agent
+checks as soon as it sees a restore, and a renewal keeps a certificate's generation, so a revoked node gains nothing by being first. A revocation that no
+node had learned, which takes up to a minute, is lost.
 
-**Test.** `TestAutomaticChangesAfterARestoreDoNotOvertakeASurvivingDirectory` and `TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation`.
+**Test.** `TestAutomaticChangesAfterARestoreDoNotOvertakeASurvivingDirectory`, `TestRestoredServerAdoptsOnlyAuthenticRevocationsOfEarlierCertificates` and `TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation`.

@@ -13,3 +13,9 @@ rotation waits for all of those that are not revoked now. A removal waits until 
 joined. It can therefore take a minute, and a hardware node that is gone for good must be revoked before a rotation.
 
 **Test.** `TestAuthorityRotationWaitsForOfflineHardwareAfterARestart` and `TestLastServerThatANodeKnowsIsNotRemoved`.
+
+**Second case.** A further independent test replaced two of three servers while the third was dead. The cells became unreachable, and the removal ignored them.
+Two faults could cut them off. A replica that had left its group named no leader. And after a removed server's stale redirect, an agent neither followed the
+second redirect nor gave that server its own turn. Both are fixed, an agent renews its addresses on reaching an unknown leader, and the removal waits for
+unreachable cells too. A silent platform can therefore delay it until that is fenced or drained. The tests are `TestLastServerThatAnUnreachableAgentKnowsIsNotRemoved`,
+`TestReplicaThatHasLeftItsGroupRedirectsAgentsToTheLeader` and `TestSessionReachesALeaderThatOnlyTheTargetOfAStaleRedirectKnows`.

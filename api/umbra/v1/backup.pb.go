@@ -278,18 +278,18 @@ func (x *FinishRestoreResponse) GetReports() []*RestoreReport {
 type RestoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Every change to the ledger between these two times is lost. backup_time is unset for a shard that the backup lacks.
+	// A change between these two times is lost unless a cell knows it. backup_time is unset for a shard that the backup lacks.
 	BackupTime  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	RestoreTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	// Unset while the cells are being reconciled.
 	FinishTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=finish_time,json=finishTime,proto3" json:"finish_time,omitempty"`
 	// Tasks that were unfinished in the backup.
 	UnfinishedTaskCount uint64 `protobuf:"varint,5,opt,name=unfinished_task_count,json=unfinishedTaskCount,proto3" json:"unfinished_task_count,omitempty"`
-	// A platform of which the shard knows no cell counts as one.
+	// It includes cells that only the agents remember. A platform of which the shard knows no cell counts as at least one.
 	CellsWithoutInventory uint64 `protobuf:"varint,6,opt,name=cells_without_inventory,json=cellsWithoutInventory,proto3" json:"cells_without_inventory,omitempty"`
 	// Tasks that resume from a checkpoint that is newer than the backup.
 	NewerCheckpoints []*TaskName `protobuf:"bytes,7,rep,name=newer_checkpoints,json=newerCheckpoints,proto3" json:"newer_checkpoints,omitempty"`
-	// Tasks that ended after the backup. They keep their outputs and their outcome, or are marked failed if no result records that.
+	// Tasks that ended after the backup. They keep their outputs and their outcome, or are marked failed if no cell knows that.
 	EndedTasks []*TaskName `protobuf:"bytes,8,rep,name=ended_tasks,json=endedTasks,proto3" json:"ended_tasks,omitempty"`
 	// Tasks that were submitted after the backup, as far as cells hold data of them. They must be submitted again.
 	UnknownTasks []*TaskName `protobuf:"bytes,9,rep,name=unknown_tasks,json=unknownTasks,proto3" json:"unknown_tasks,omitempty"`
@@ -297,7 +297,7 @@ type RestoreReport struct {
 	LostCheckpoints []*TaskName `protobuf:"bytes,10,rep,name=lost_checkpoints,json=lostCheckpoints,proto3" json:"lost_checkpoints,omitempty"`
 	// True if a list is incomplete.
 	Truncated bool `protobuf:"varint,11,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// Tasks that were unfinished in the backup, and run unless they are cancelled. A cancellation, or an
+	// Tasks that were unfinished in the backup or were requeued since, and run unless they are cancelled. A cancellation that no cell has kept, or an
 	// exit that left no data on a cell, is lost if it came after the backup.
 	MayRunAgain   []*TaskName `protobuf:"bytes,12,rep,name=may_run_again,json=mayRunAgain,proto3" json:"may_run_again,omitempty"`
 	unknownFields protoimpl.UnknownFields

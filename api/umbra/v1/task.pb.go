@@ -1375,7 +1375,7 @@ func (x *Suggestion) GetDeadline() *timestamppb.Timestamp {
 	return nil
 }
 
-// Decision is a committed answer to a task. Versions count from 1 without gaps.
+// Decision is a committed answer to a task. Versions count from 1, without gaps except at a restore.
 type Decision struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
