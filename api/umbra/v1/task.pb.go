@@ -1806,7 +1806,8 @@ type Task struct {
 	Epoch    uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Decision *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
 	Spec     *TaskSpec `protobuf:"bytes,7,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Increases with every change to the task, including those that keep the decision.
+	// Increases with every committed change, including those that keep the decision.
+	// The state follows the reservation between RUNNING and SUSPENDED without one.
 	Revision    uint64                 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	SubmittedAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
 	StartedAt   *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`

@@ -236,7 +236,7 @@ class Task:
     tenant: str
     request_id: str
     revision: int
-    """Increases with every change to the task."""
+    """Increases with every committed change to the task."""
     state: TaskState
     decision: Decision
     cell: str | None

@@ -3615,8 +3615,6 @@ type Telemetry struct {
 	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	// The publishers from which the cell was taken over, earliest first. Each may take it back at any time.
-	DisplacedPublishers []string `protobuf:"bytes,52,rep,name=displaced_publishers,json=displacedPublishers,proto3" json:"displaced_publishers,omitempty"`
 	// By how much safety_power and safety_heat exceed their lowest values under the present ratings.
 	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
 	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
@@ -3782,13 +3780,6 @@ func (x *Telemetry) GetHandoverCount() uint64 {
 		return x.HandoverCount
 	}
 	return 0
-}
-
-func (x *Telemetry) GetDisplacedPublishers() []string {
-	if x != nil {
-		return x.DisplacedPublishers
-	}
-	return nil
 }
 
 func (x *Telemetry) GetExtraSafetyPower() int64 {
@@ -4769,7 +4760,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
-	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersionJ\x04\bd\x10e\"\x93\b\n" +
+	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersionJ\x04\bd\x10e\"\xe6\a\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4795,15 +4786,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
 	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
 	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
-	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x121\n" +
-	"\x14displaced_publishers\x184 \x03(\tR\x13displacedPublishers\x12,\n" +
+	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\x12,\n" +
 	"\x12extra_safety_power\x18< \x01(\x03R\x10extraSafetyPower\x12*\n" +
 	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\x12J\n" +
 	"\x11former_publishers\x18F \x03(\v2\x1d.umbra.ledger.FormerPublisherR\x10formerPublishers\x12\x19\n" +
 	"\bbound_at\x18G \x01(\x03R\aboundAt\x12!\n" +
 	"\fpublished_at\x18H \x01(\x03R\vpublishedAt\x12L\n" +
 	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\x12A\n" +
-	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStep\"=\n" +
+	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStepJ\x04\b4\x105\"=\n" +
 	"\x0fFormerPublisher\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x03R\x06tenure\"K\n" +

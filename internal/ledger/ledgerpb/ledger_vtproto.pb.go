@@ -3188,17 +3188,6 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if len(m.DisplacedPublishers) > 0 {
-		for iNdEx := len(m.DisplacedPublishers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DisplacedPublishers[iNdEx])
-			copy(dAtA[i:], m.DisplacedPublishers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisplacedPublishers[iNdEx])))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xa2
-		}
-	}
 	if m.HandoverCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverCount))
 		i--
@@ -5018,12 +5007,6 @@ func (m *Telemetry) SizeVT() (n int) {
 	}
 	if m.HandoverCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandoverCount))
-	}
-	if len(m.DisplacedPublishers) > 0 {
-		for _, s := range m.DisplacedPublishers {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.ExtraSafetyPower != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraSafetyPower))
@@ -13736,38 +13719,6 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 52:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedPublishers", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DisplacedPublishers = append(m.DisplacedPublishers, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtraSafetyPower", wireType)
