@@ -19,3 +19,7 @@ rewrites one file at most every 10 s. [The manual](../docs/backup.md#what-a-rest
 
 **Tests.** `TestTaskThatWasCancelledAfterTheBackupDoesNotRunAgain`, `TestUpdateAfterTheBackupSurvivesARestore`, `TestNoticeRepeatsTheRequeueOfATaskThatHasNotRun`,
 `TestRequeueAfterARestoreRepeatsNoVersion`, `TestCancellationReachesThreeAttachedCells` and `TestHistoryOutlastsARestart`.
+
+**Second case.** An independent test of the operator's tools cancelled jobs during `umbra job commit-output`. After a restore they had an output that was never
+acknowledged, because its version had three copies. A cancellation's notice now names the last acknowledged version, and the task adopts no later one. The
+test is `TestLostCancellationKeepsTheOutputsThatPrecededIt`. That test of the tools also saw a cancelled job resume once, before notices existed; that was not reproduced.
