@@ -198,11 +198,14 @@ func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*led
 	transaction := s.NewTransaction()
 	encodedTasks, err := DecodeExcept(transaction, encoded, TransactionTasksField, make([][]byte, 0, 1))
 	for _, encodedTask := range encodedTasks {
-		task, err := s.tasks.parts.Allocate(s.KeepsTasksDecoded()).decodeTask(encodedTask)
+		hasSpec := HasSpec(encodedTask)
+		// A task with a large spec stays decoded, and would keep the replaced records of its block, with their specs.
+		mayHaveLargeSpec := len(encodedTask) > MaxInlineSpecBytes || !hasSpec
+		task, err := s.tasks.parts.Allocate(mayHaveLargeSpec || s.KeepsTasksDecoded()).decodeTask(encodedTask)
 		if err != nil {
 			return nil, nil, err
 		}
-		if !HasSpec(encodedTask) {
+		if !hasSpec {
 			task.Spec = nil
 		}
 		transaction.Tasks = append(transaction.Tasks, task)
