@@ -127,6 +127,7 @@ These describe the commits that they name.
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
+| Leads on inputs and guards | [leads-inputs](leads-inputs.md) |
 | Leads on the ledger and on several shards | [leads-shards](leads-shards.md) |
 | Weakened and contradicting promises about requests and quotas | [promises-shards](promises-shards.md) |
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
@@ -168,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
 | A dead server let the last known live one be removed | [bug-dead-server-passes-removal-check](bug-dead-server-passes-removal-check.md) |
 | A dead shard froze the quota shares of the others | [bug-dead-shard-freezes-quota-shares](bug-dead-shard-freezes-quota-shares.md) |
+| A decoding error returned a secret to its sender | [bug-decoding-error-quotes-secret](bug-decoding-error-quotes-secret.md) |
 | A job that lost its quota stayed deferred past its deadline | [bug-deferral-without-timer](bug-deferral-without-timer.md) |
 | A delayed call hit a later task after the shards had changed | [bug-delayed-call-after-resharding](bug-delayed-call-after-resharding.md) |
 | A delayed cancellation or denial undid a requeue | [bug-delayed-call-undoes-requeue](bug-delayed-call-undoes-requeue.md) |
@@ -192,6 +194,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
 | A cancellation by filter needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
+| An image with 21,000 top-level files was blamed on cells | [bug-image-with-many-top-level-files](bug-image-with-many-top-level-files.md) |
 | An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
 | A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
 | A plan asked another shard than its submission | [bug-plan-uses-other-shard](bug-plan-uses-other-shard.md) |
@@ -362,6 +365,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
+| A FIFO or a Latin-1 name failed a directory's upload | [bug-upload-of-unusual-files](bug-upload-of-unusual-files.md) |
 | An upload stored nothing | [bug-upload-without-copies](bug-upload-without-copies.md) |
 | A wait missed a requeue on another shard | [bug-wait-misses-late-requeue](bug-wait-misses-late-requeue.md) |
 | A wait returned an obsolete state, or another tenant's task | [bug-wait-returns-wrong-state](bug-wait-returns-wrong-state.md) |

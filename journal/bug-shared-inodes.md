@@ -15,5 +15,6 @@ A private copy of each input would also work, but costs its size in time and sto
 **Cost.** One mount for each input, and about four overlays for each job. The sandbox now needs overlayfs.
 
 **Still shared** are the locks on devices, on `/etc/ld.so.cache`, `/etc/resolv.conf` and the `umbra` program, and in a system directory with a mount of the host below it, for which the kernel refuses an overlay in a user namespace.
+A sandbox cannot have a device inode of its own. In a user namespace `mknod` and an overlay of `/dev` were refused, and an overlay omitted a device that was mounted into its layer.
 
 **Tests.** `TestInputsOnARunningCluster` in `agent/inputs`: `times`, `long path`, and `locks and change times`.
