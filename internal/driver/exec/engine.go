@@ -75,7 +75,8 @@ func probeEngine(ctx context.Context, config Config) (*engine, error) {
 	if features == nil {
 		return nil, fmt.Errorf("a restored trial job printed %.200q, expected /proc/cpuinfo", output)
 	}
-	e.CpuFeatures = slices.Sorted(strings.FieldsSeq(features[1]))
+	// Like a feature of the CPU, the patches are required of a target only if the source has them.
+	e.CpuFeatures = slices.Sorted(strings.FieldsSeq(features[1] + " " + gvisor.PatchLevel))
 	e.SystemDigest = computeSystemDigest()
 	e.Id = computeShortDigest(fmt.Append(nil, e.Version, e.SystemDigest, e.CpuFeatures, e.Executables[0]))
 	return e, nil

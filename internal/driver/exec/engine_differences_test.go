@@ -37,7 +37,7 @@ func TestSaveDoesNotInterruptABlockedCall(t *testing.T) {
 			j.pause()
 			j.createFile("go")
 			j.Resume()
-			require.ExpectedFailure(t, "process-mode-interrupts-calls", j.checkLastLine("1000000"))
+			require.NoError(t, j.checkLastLine("1000000"))
 		})
 	}
 }
@@ -46,29 +46,60 @@ func TestEngineLocksAFileThroughEachOfItsLinks(t *testing.T) {
 	t.Parallel()
 	const script = `touch first; ln first second; flock first flock --nonblock second echo granted || echo refused`
 	require.NoError(t, startScript(t, script).checkLastLine("refused"))
-	require.ExpectedFailure(t, "process-mode-locks-by-name", startProcessScript(t, script).checkLastLine("refused"))
+	require.NoError(t, startProcessScript(t, script).checkLastLine("refused"))
 }
 
 func TestEngineHasTheFileOperationsOfLinux(t *testing.T) {
 	t.Parallel()
 	for _, script := range []string{
 		`truncate -s 1M file; [ $(stat -c %b file) = 0 ]`,
-		`python3 -c 'import os; os.open(".", os.O_TMPFILE | os.O_RDWR)'`,
+		`truncate -s 200M file; echo x >> file; cp file copy; cmp file copy; [ $(stat -c %b copy) -lt 1000 ]`,
+		`seq 10000 > file; fallocate --punch-hole --length 8192 file; cmp -n 8192 file /dev/zero; [ $(tail -1 file) = 10000 ]`,
+		`python3 -c 'import os; f = os.open("/tmp", os.O_TMPFILE | os.O_RDWR); os.write(f, b"x"); os.link(f"/proc/self/fd/{f}", "/tmp/file", src_dir_fd=f)'; [ $(cat /tmp/file) = x ]`,
+		`mkdir -p a/child b; touch b/file; python3 -c 'import ctypes; ctypes.CDLL(None).renameat2(-100, b"a", -100, b"b/file", 2)'; [ -f a -a -d b/file/child ]`,
+		`python3 -c '
+import socket, threading
+server, *clients = [socket.socket(socket.AF_UNIX) for _ in range(5)]
+server.bind("/tmp/server"); server.listen(1)
+threading.Timer(0.5, lambda: [server.accept() for _ in range(2)]).start()
+for client in clients: client.connect("/tmp/server")'`,
 	} {
 		script += " && echo supported || :"
 		require.NoError(t, startScript(t, script).checkLastLine("supported"))
-		require.ExpectedFailure(t, "process-mode-lacks-calls", startProcessScript(t, script).checkLastLine("supported"))
+		require.NoError(t, startProcessScript(t, script).checkLastLine("supported"))
 	}
+}
+
+func TestEngineCreatesAnUnnamedFileInTheStateDirectory(t *testing.T) {
+	t.Parallel()
+	const script = `python3 -c 'import os; os.open(".", os.O_TMPFILE | os.O_RDWR)' && echo supported || :`
+	require.NoError(t, startScript(t, script).checkLastLine("supported"))
+	require.ExpectedFailure(t, "process-mode-lacks-calls", startProcessScript(t, script).checkLastLine("supported"))
+}
+
+func TestRestoredLockCoversEachLink(t *testing.T) {
+	t.Parallel()
+	first := startProcessScript(t, `exec 3> first; ln first second; flock 3`+awaitFileScript+`flock --nonblock second echo granted || echo refused`)
+	first.waitForOutput("waiting")
+	require.NoError(t, first.moveAndRelease().checkLastLine("refused"))
+}
+
+// moveAndRelease restores an image of j as a job for which the file of awaitFileScript exists.
+func (j *testJob) moveAndRelease() *testJob {
+	j.t.Helper()
+	next := j.saveAndStop()
+	next.createFile("go")
+	next.startWithEngine()
+	return next
 }
 
 func TestRestoredJobSeesItsFilesUnchanged(t *testing.T) {
 	t.Parallel()
-	first := startProcessScript(t, `touch file; before=$(stat -c '%i %z' file)`+awaitFileScript+`[ "$before" != "$(stat -c '%i %z' file)" ] || echo unchanged`)
+	const status = `"$(stat -c '%i %z' file a/b a/b/link /etc/passwd)"`
+	first := startProcessScript(t, `touch file; mkdir -p a/b; ln file a/b/link; before=`+status+awaitFileScript+
+		`touch new; [ "$before" = `+status+` ]; chmod 600 file; [ "$before" != `+status+` ]; echo unchanged`)
 	first.waitForOutput("waiting")
-	second := first.saveAndStop()
-	second.createFile("go")
-	second.startWithEngine()
-	require.ExpectedFailure(t, "process-mode-changes-inodes", second.checkLastLine("unchanged"))
+	require.NoError(t, first.moveAndRelease().checkLastLine("unchanged"))
 }
 
 // It is not parallel, since it measures the CPU time of this process.

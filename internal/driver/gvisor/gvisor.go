@@ -10,7 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,12 +44,11 @@ const (
 	MemoryFileLink = "/memfd:runsc-memory (deleted)"
 	// RootPrefix precedes the path of a job's file in the links of /proc.
 	RootPrefix = "/root"
-	// minRelease is the oldest tested release. It continues after a save, and can write uncompressed pages.
-	minRelease      = "20240729"
+	// PatchLevel is the line of "runsc --version" that deploy/runsc-patches adds.
+	// An engine without it changes the results of jobs, and cannot restore the images of one that has it.
+	PatchLevel      = "umbra_patches_1"
 	maxMessageBytes = 300
 )
-
-var releasePattern = regexp.MustCompile(`20\d{6}`)
 
 // Find returns the path and the version of the runsc on the PATH.
 func Find() (path, version string, err error) {
@@ -62,8 +61,8 @@ func Find() (path, version string, err error) {
 		return "", "", fmt.Errorf("%s --version: %w", path, err)
 	}
 	version, _, _ = strings.Cut(string(output), "\n")
-	if releasePattern.FindString(version) < minRelease {
-		return "", "", fmt.Errorf("%s is %.100q, expected release %s or later", path, version, minRelease)
+	if !slices.Contains(strings.Fields(string(output)), PatchLevel) {
+		return "", "", fmt.Errorf("%s is %.100q without %s, expected the build of deploy/install-runsc", path, version, PatchLevel)
 	}
 	return path, version, nil
 }

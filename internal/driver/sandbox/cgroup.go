@@ -61,6 +61,8 @@ func writeControlFile(path, value string) error {
 type cgroup struct {
 	directory   *os.File
 	memoryBytes int64
+	// limitBytes is memoryBytes and the margin.
+	limitBytes int64
 }
 
 // createCgroup returns nil if the process has no delegated cgroup.
@@ -74,9 +76,9 @@ func createCgroup(memoryBytes, marginBytes int64) (*cgroup, error) {
 		return nil, err
 	}
 	_ = writeControlFile(path+"/memory.swap.max", "0") // A kernel without swap lacks the file.
-	c := &cgroup{memoryBytes: memoryBytes}
+	c := &cgroup{memoryBytes: memoryBytes, limitBytes: memoryBytes + marginBytes}
 	err = errors.Join(writeControlFile(path+"/memory.oom.group", "1"),
-		writeControlFile(path+"/memory.max", strconv.FormatInt(memoryBytes+marginBytes, 10)))
+		writeControlFile(path+"/memory.max", strconv.FormatInt(c.limitBytes, 10)))
 	if err == nil {
 		c.directory, err = os.Open(path)
 	}
@@ -84,6 +86,13 @@ func createCgroup(memoryBytes, marginBytes int64) (*cgroup, error) {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return c, nil
+}
+
+// scaleLimit sets the limit to factor times limitBytes.
+func (c *cgroup) scaleLimit(factor int64) {
+	if c != nil {
+		_ = writeControlFile(c.directory.Name()+"/memory.max", strconv.FormatInt(factor*c.limitBytes, 10)) // fails only after remove
+	}
 }
 
 // findViolation returns the exit of a sandbox that the kernel has killed at its limit, or nil.

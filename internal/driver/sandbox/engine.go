@@ -24,6 +24,8 @@ const (
 	// job's memory for process 1, and engineMarginBytes for its kernel.
 	guestMarginBytes  = 32 << 20
 	engineMarginBytes = 192 << 20
+	// imageMemoryFactor scales the cgroup's limit while the engine encodes or decodes its kernel's objects, and the job does not run.
+	imageMemoryFactor = 8
 	// engineCallTimeout bounds the time for which an engine that does not answer can run a job that should be stopped.
 	engineCallTimeout = 30 * time.Second
 	saveTimeout       = 15 * time.Minute
@@ -53,6 +55,8 @@ type engine struct {
 	launchTime, checkedAt time.Duration
 	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
 	memoryFiles atomic.Pointer[[]string]
+	// pausedKernelBytes is the kernel's memory at the start of the present pause, or 0. Only a save adds to that.
+	pausedKernelBytes atomic.Int64
 }
 
 // launchEngine starts the engine as root of a user namespace in which no other ID exists.
@@ -196,6 +200,10 @@ func (e *engine) setPaused(isPaused bool) {
 			e.failure = control.Resume(ctx)
 		}
 		e.isPaused = isPaused && e.failure == nil
+		e.pausedKernelBytes.Store(0)
+		if e.isPaused {
+			e.pausedKernelBytes.Store(measureKernelMemory())
+		}
 	}
 	if e.failure != nil {
 		_ = unix.Kill(-1, unix.SIGKILL) // The kernel's exit then tells whether the job had ended.
@@ -228,15 +236,22 @@ func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 	for _, id := range listJobProcessIDs() {
 		tableBytes += sumFields(getProcDirectory(id)+"/status", "VmPTE") << 10
 	}
-	kernelBytes := sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
+	kernelBytes := measureKernelMemory()
+	kernelBytes = min(kernelBytes, cmp.Or(e.pausedKernelBytes.Load(), kernelBytes))
 	totalBytes = pageBytes + max(0, kernelBytes+tableBytes-engineMarginBytes)
 	return totalBytes, totalBytes - guestMarginBytes
+}
+
+func measureKernelMemory() int64 {
+	return sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].
 // A save cannot be cancelled, since the engine would go on writing. It kills an engine that takes longer than saveTimeout.
 func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
 	defer time.AfterFunc(saveTimeout, s.Kill).Stop()
+	s.cgroup.scaleLimit(imageMemoryFactor)
+	defer s.cgroup.scaleLimit(1)
 	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
 }
 

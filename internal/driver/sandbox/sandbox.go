@@ -72,6 +72,9 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		control.Close()
 		return nil, err
 	}
+	if spec.Engine != nil {
+		s.cgroup.scaleLimit(imageMemoryFactor)
+	}
 	decoder := json.NewDecoder(control)
 	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, OwnerID: ownerID})
 	go s.receiveEvents(decoder)
@@ -167,6 +170,9 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		}
 		exit = received.Exit
 		s.mutex.Lock()
+		if received.IsEngineLaunched && !s.isEngineLaunched {
+			s.cgroup.scaleLimit(1)
+		}
 		if received.PauseNumber != 0 && received.PauseNumber == s.directive.PauseNumber {
 			close(s.paused)
 		}
