@@ -133,6 +133,8 @@ These describe the commits that they name.
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
+| Promises about moves of programs and their power | [promises-engine](promises-engine.md) |
+| Leads about jobs and the engine | [leads-engine](leads-engine.md) |
 | Promises about restores | [promises-restores](promises-restores.md) |
 | Leads about restores | [leads-restores](leads-restores.md) |
 
@@ -186,6 +188,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
+| The engine gave a thread old floating-point registers | [bug-engine-loses-floating-point-state](bug-engine-loses-floating-point-state.md) |
+| A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
+| A move stranded a loopback connection | [bug-move-strands-connect](bug-move-strands-connect.md) |
+| A save killed its job for using too much memory | [bug-save-exceeds-job-memory](bug-save-exceeds-job-memory.md) |
+| A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |

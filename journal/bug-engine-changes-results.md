@@ -16,9 +16,22 @@ The third, `--file-access-mounts=exclusive`, still granted both locks. A save ne
 stack is not in the image, so only a change to gVisor could complete those calls. The stop from the host was dropped as well: it helps only until the first save, and the two unfinished
 jobs were not explained.
 
-A right result comes before unsaved work, so a task now gets process mode only if it declares it. That contains the bugs and does not close them: with `process` declared, all three still show.
-The cost is that an undeclared program which never calls repeats its work after a move. A task that got the mode earlier keeps it.
+A right result comes before unsaved work, so a task gets process mode only if it declares it. A task that got the mode earlier keeps it.
 
-With `process` declared these also remain: missing flags and holes, new inode numbers after a move, a loopback `connect` that a move strands, and a save of 120,000 temporary files that counts against `memory`.
+That only contained the bugs. The fix is to change gVisor: `deploy/install-runsc` builds Debian's source of the same release with `deploy/runsc-patches/`.
+A newer release was not tried, since gVisor restores only its own release's images. Nor was a freezer inside the engine, which could have helped only with blocked calls.
 
-**Test.** `TestUndeclaredModeStaysExplicitOnAFleetWithEngines`. The expected failures are in `engine_differences_test.go` and `unsaved_work_test.go` of `internal/driver/exec`.
+- A call that a pause interrupts becomes a saved state of its thread, with its byte count, deadline and half-open FIFO. It continues without returning to the program.
+- The links of a file share its locks. A file that was open in an image of the unpatched engine keeps locks by name while the engine has it cached.
+- Holes are reported and punched in the state directory, which also has `RENAME_EXCHANGE`. `/tmp` has `O_TMPFILE`, and a `connect` to a Unix socket waits for the backlog.
+
+The costs are patches to maintain, a build in place of a download, and an upgrade step. The patches only append saved fields, so earlier images restore, and the reverse fails.
+Cells list the patch level among their CPU features, which keeps a planner of either release from moving a job to an unpatched engine.
+
+**Still open.** The engine lacks other calls. `O_TMPFILE` in the state directory was left out on purpose: the engine cannot save an unlinked file there, whereas a refusal lets the program choose another way.
+
+Process mode did not become a default again. Another [silent wrong result](bug-engine-loses-floating-point-state.md) was found while patching, a program that needs a missing call would fail, and one with an unlinked state file would block a drain.
+An undeclared program that never calls therefore repeats its work after a move.
+
+**Test.** `TestUndeclaredModeStaysExplicitOnAFleetWithEngines`, and `engine_differences_test.go` and `engine_patches_test.go` of `internal/driver/exec`.
+`TestEngineCreatesAnUnnamedFileInTheStateDirectory` and `TestMoveKeepsTheWorkOfAJobThatNeverCalls` are expected failures.

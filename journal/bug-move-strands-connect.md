@@ -9,4 +9,7 @@ With those repaired, one of ten moved jobs still timed out. The secret of the in
 
 **Fix.** `06-restore-tcp-handshakes.patch`. A restored socket in `TIME_WAIT` now gives way to any SYN, which is safe because loopback delays no duplicates.
 
+The original case then passed in 9 of 10 runs. In the other, at a load average above 300, five jobs had neither ended nor timed out after 100 s. Starvation is suspected, not shown.
+Forty moves of a similar throttled job, with a check of each thread's progress, found no hang.
+
 **Tests.** `TestRestoreContinuesAPendingConnect` and `TestRestoredJobReusesPortsInTimeWait`.
