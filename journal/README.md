@@ -159,6 +159,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The history checker could run without bound | [bug-checker-search-is-unbounded](bug-checker-search-is-unbounded.md) |
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
+| A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
+| A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
@@ -171,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
 | A dead server let the last known live one be removed | [bug-dead-server-passes-removal-check](bug-dead-server-passes-removal-check.md) |
 | A dead shard froze the quota shares of the others | [bug-dead-shard-freezes-quota-shares](bug-dead-shard-freezes-quota-shares.md) |
+| A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
 | A decoding error returned a secret to its sender | [bug-decoding-error-quotes-secret](bug-decoding-error-quotes-secret.md) |
 | A job that lost its quota stayed deferred past its deadline | [bug-deferral-without-timer](bug-deferral-without-timer.md) |
 | A delayed call hit a later task after the shards had changed | [bug-delayed-call-after-resharding](bug-delayed-call-after-resharding.md) |
@@ -189,10 +192,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
 | The engine gave a thread old floating-point registers | [bug-engine-loses-floating-point-state](bug-engine-loses-floating-point-state.md) |
-| A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
-| A move stranded a loopback connection | [bug-move-strands-connect](bug-move-strands-connect.md) |
-| A save killed its job for using too much memory | [bug-save-exceeds-job-memory](bug-save-exceeds-job-memory.md) |
-| A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
+| Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
@@ -200,27 +200,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
-| A cancellation by filter needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
-| An image with 21,000 top-level files was blamed on cells | [bug-image-with-many-top-level-files](bug-image-with-many-top-level-files.md) |
-| An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
-| A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
-| A plan asked another shard than its submission | [bug-plan-uses-other-shard](bug-plan-uses-other-shard.md) |
-| A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
-| Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
-| A refused cancellation took effect later | [bug-refused-cancellation-takes-effect](bug-refused-cancellation-takes-effect.md) |
-| A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
-| A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
-| A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
-| A leader that hung twice got healthy cells fenced | [bug-slow-leader-fences-cells](bug-slow-leader-fences-cells.md) |
-| A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
-| A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
-| On slow disks, a rival deposed the winner of an election | [bug-slow-disks-delay-election](bug-slow-disks-delay-election.md) |
-| A slow snapshot was repeated for ever | [bug-slow-snapshot-repeats](bug-slow-snapshot-repeats.md) |
-| Where the guarantees have conditions on quorum, time and clocks | [promises-consensus](promises-consensus.md) |
-| Leads about starved servers, many sessions and memory | [leads-consensus](leads-consensus.md) |
+| A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
+| A cancellation by filter needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
 | A revoked token completed a call that it had opened earlier | [bug-held-call](bug-held-call.md) |
@@ -229,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Freed capacity stayed idle behind blocked waiters | [bug-idle-behind-blocked-waiters](bug-idle-behind-blocked-waiters.md) |
 | Idle connections blocked the job socket | [bug-idle-job-connections](bug-idle-job-connections.md) |
 | An image with a file below an absolute symlink failed its task | [bug-image-file-below-absolute-symlink](bug-image-file-below-absolute-symlink.md) |
+| An image with 21,000 top-level files was blamed on cells | [bug-image-with-many-top-level-files](bug-image-with-many-top-level-files.md) |
 | Tasks went to cells that could not run them | [bug-ineligible-cells](bug-ineligible-cells.md) |
 | An instance could start in its predecessor's directory | [bug-inherited-job-directory](bug-inherited-job-directory.md) |
 | An interrupted cancellation skipped a shard | [bug-interrupted-cancellation](bug-interrupted-cancellation.md) |
@@ -242,6 +228,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A late capture revived a cancelled task after a restore | [bug-late-capture-revives-cancelled-task](bug-late-capture-revives-cancelled-task.md) |
 | A task whose exit was credited late could not be requeued | [bug-late-exit-cannot-be-requeued](bug-late-exit-cannot-be-requeued.md) |
 | A job that started late could not finish during an outage | [bug-late-start-not-reported](bug-late-start-not-reported.md) |
+| An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
+| A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
 | A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
 | A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
@@ -250,33 +238,25 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The listing of a large state exhausted a server, and could not be received | [bug-long-state-listing](bug-long-state-listing.md) |
 | The loss of every copy failed a job that was still running | [bug-lost-copies-fail-running-job](bug-lost-copies-fail-running-job.md) |
 | A lowered retention left unreachable results on the cells | [bug-lower-retention-frees-nothing](bug-lower-retention-frees-nothing.md) |
-| A maintenance drain began too late for a save, and revoked accepted windows | [bug-maintenance-drain-lead](bug-maintenance-drain-lead.md) |
-| A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
-| Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
-| A new decision erased a scheduled eviction | [bug-decision-erases-eviction](bug-decision-erases-eviction.md) |
-| A restore failed a running task with a discarded result | [bug-restore-adopts-discarded-result](bug-restore-adopts-discarded-result.md) |
-| A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
-| A job stayed on a failing cell while its target staged inputs | [bug-staging-delays-evacuation](bug-staging-delays-evacuation.md) |
-| A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
-| A job that waited for quota stayed on a drained cell | [bug-suspended-job-blocks-drain](bug-suspended-job-blocks-drain.md) |
-| A restarted job took memory that it had released | [bug-restarted-ended-job-overcommits-memory](bug-restarted-ended-job-overcommits-memory.md) |
-| A quota preemption fenced a job without its stop signal | [bug-quota-preemption-skips-save](bug-quota-preemption-skips-save.md) |
-| The maintenance of a whole platform stranded its jobs | [bug-platform-maintenance-strands-jobs](bug-platform-maintenance-strands-jobs.md) |
 | A lowered quota refused the update of a running job | [bug-lowered-quota-refuses-update](bug-lowered-quota-refuses-update.md) |
-| The outlook of a started task followed only its reservation | [bug-outlook-of-started-task](bug-outlook-of-started-task.md) |
-| Promises about plans, evictions and decisions | [promises-plans](promises-plans.md) |
-| Leads on the planner | [leads-plans](leads-plans.md) |
+| A maintenance drain began too late for a save, and revoked accepted windows | [bug-maintenance-drain-lead](bug-maintenance-drain-lead.md) |
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
+| A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
+| A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
+| A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
 | A move kept a target that corrupted what it forwarded | [bug-move-keeps-faulty-target](bug-move-keeps-faulty-target.md) |
 | A move started a job on a cordoned cell | [bug-move-onto-cordoned-cell](bug-move-onto-cordoned-cell.md) |
+| A move stranded a loopback connection | [bug-move-strands-connect](bug-move-strands-connect.md) |
 | A move to a wiped disk kept a task from finishing | [bug-move-to-wiped-disk-holds-task](bug-move-to-wiped-disk-holds-task.md) |
 | A move fenced the only instance that could run | [bug-move-without-usable-image](bug-move-without-usable-image.md) |
 | A new shard refused tenants below their quotas | [bug-new-shard-without-quota](bug-new-shard-without-quota.md) |
 | A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
 | A resumed watch showed old revisions with a later spec | [bug-old-revision-with-later-spec](bug-old-revision-with-later-spec.md) |
+| A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
 | The oscillation rule rejected tasks on an idle fleet | [bug-oscillation-rejects-tasks](bug-oscillation-rejects-tasks.md) |
+| The outlook of a started task followed only its reservation | [bug-outlook-of-started-task](bug-outlook-of-started-task.md) |
 | Directories in outputs were refused, dropped or uncharged | [bug-output-directories](bug-output-directories.md) |
 | A version held outputs that its state did not cover | [bug-outputs-ahead-of-state](bug-outputs-ahead-of-state.md) |
 | The planner extended an overrunning job without end | [bug-overrun-extension-loop](bug-overrun-extension-loop.md) |
@@ -284,35 +264,43 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Some paths to capacity ignored quotas and priorities | [bug-paths-without-quota](bug-paths-without-quota.md) |
 | A pause ended a blocked write with a short count | [bug-pause-shortens-calls](bug-pause-shortens-calls.md) |
 | A shard whose clock was ahead deleted a pinned input | [bug-pin-and-shard-clock](bug-pin-and-shard-clock.md) |
+| A plan asked another shard than its submission | [bug-plan-uses-other-shard](bug-plan-uses-other-shard.md) |
+| The maintenance of a whole platform stranded its jobs | [bug-platform-maintenance-strands-jobs](bug-platform-maintenance-strands-jobs.md) |
 | A pointer expired before its task | [bug-pointer-expires-before-task](bug-pointer-expires-before-task.md) |
+| A pointer expired while its owner was down | [bug-pointer-expires-during-outage](bug-pointer-expires-during-outage.md) |
+| Pointers to unfinished tasks counted as history | [bug-pointers-count-as-history](bug-pointers-count-as-history.md) |
 | ps showed the secrets of a job in process mode | [bug-process-list-shows-secrets](bug-process-list-shows-secrets.md) |
 | A publication to several shards gave a wrong answer | [bug-publication-across-shards](bug-publication-across-shards.md) |
 | A forked Python client returned another process's task | [bug-python-fork](bug-python-fork.md) |
 | A Python spec did not keep its arguments | [bug-python-spec-arguments](bug-python-spec-arguments.md) |
 | Sockets in flight escaped the memory limit | [bug-queued-socket-memory](bug-queued-socket-memory.md) |
 | A quota preemption erased a scheduled eviction | [bug-quota-preemption-erases-eviction](bug-quota-preemption-erases-eviction.md) |
+| A quota preemption fenced a job without its stop signal | [bug-quota-preemption-skips-save](bug-quota-preemption-skips-save.md) |
 | Quotas and shares held back tasks that fit | [bug-quota-rejects-fitting-tasks](bug-quota-rejects-fitting-tasks.md) |
 | A raised safety share rejected waiting tasks | [bug-raised-safety-share](bug-raised-safety-share.md) |
 | A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
+| A refused cancellation took effect later | [bug-refused-cancellation-takes-effect](bug-refused-cancellation-takes-effect.md) |
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
-| A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
-| A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
-| Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
 | The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
+| A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
 | A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
 | A requeued task continued on another input | [bug-requeue-with-replaced-input](bug-requeue-with-replaced-input.md) |
 | A reset during a drain discarded the recovery point | [bug-reset-during-drain](bug-reset-during-drain.md) |
+| A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
+| A restarted job took memory that it had released | [bug-restarted-ended-job-overcommits-memory](bug-restarted-ended-job-overcommits-memory.md) |
 | A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
+| A restore failed a running task with a discarded result | [bug-restore-adopts-discarded-result](bug-restore-adopts-discarded-result.md) |
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
 | A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
+| A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
 | A restored stage read an earlier producer | [bug-restore-earlier-producer](bug-restore-earlier-producer.md) |
 | A restore gave a requeued stage an empty input | [bug-restore-empties-input](bug-restore-empties-input.md) |
 | A restore exhausted the history limit | [bug-restore-history-limit](bug-restore-history-limit.md) |
@@ -325,10 +313,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
+| Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |
 | Every attempt ran on the one faulty cell | [bug-retries-on-faulty-cell](bug-retries-on-faulty-cell.md) |
 | Exit code 6 invited a duplicate | [bug-retry-with-generated-id](bug-retry-with-generated-id.md) |
 | An identical retry got already_exists | [bug-retry-with-other-encoding](bug-retry-with-other-encoding.md) |
 | A replaced disk's intact copies were deleted when it returned | [bug-returning-disk](bug-returning-disk.md) |
+| A save killed its job for using too much memory | [bug-save-exceeds-job-memory](bug-save-exceeds-job-memory.md) |
 | A scenario's approval could overtake its earlier denial | [bug-scenario-verdicts-overtake](bug-scenario-verdicts-overtake.md) |
 | An agent that restarted twice a day never scrubbed | [bug-scrub-after-restart](bug-scrub-after-restart.md) |
 | A revocation after a second restore left a node valid | [bug-second-restore-defeats-revocation](bug-second-restore-defeats-revocation.md) |
@@ -340,13 +330,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A shard whose clock was ahead refused every task with an input | [bug-shard-clock-offset-refuses-inputs](bug-shard-clock-offset-refuses-inputs.md) |
 | Jobs saw each other through the files that they share | [bug-shared-inodes](bug-shared-inodes.md) |
 | A clean restart of the agent deleted logs | [bug-shutdown-deletes-logs](bug-shutdown-deletes-logs.md) |
+| A signal during a pause reached the wrong thread | [bug-signal-reaches-other-thread](bug-signal-reaches-other-thread.md) |
 | The end of a signalled instance counted as a fault | [bug-signalled-exit-counts-as-fault](bug-signalled-exit-counts-as-fault.md) |
+| On slow disks, a rival deposed the winner of an election | [bug-slow-disks-delay-election](bug-slow-disks-delay-election.md) |
 | On slow disks, a move repeated its rounds until the failing cell died | [bug-slow-disks-repeat-handoff](bug-slow-disks-repeat-handoff.md) |
 | A slow download filled a holder's disk | [bug-slow-download-keeps-packs](bug-slow-download-keeps-packs.md) |
+| A leader that hung twice got healthy cells fenced | [bug-slow-leader-fences-cells](bug-slow-leader-fences-cells.md) |
 | A slow move was aborted again and again | [bug-slow-move-aborted](bug-slow-move-aborted.md) |
+| A slow snapshot was repeated for ever | [bug-slow-snapshot-repeats](bug-slow-snapshot-repeats.md) |
 | Transfers failed on a slow link, or took quadratic time | [bug-slow-transfers](bug-slow-transfers.md) |
 | A restarted sole voter waited for its dead learner | [bug-sole-voter-waits-for-learner](bug-sole-voter-waits-for-learner.md) |
+| A job stayed on a failing cell while its target staged inputs | [bug-staging-delays-evacuation](bug-staging-delays-evacuation.md) |
 | Two instances had the same UMBRA_EPOCH | [bug-stale-epoch-variable](bug-stale-epoch-variable.md) |
+| A producer stayed urgent after its consumers' deadlines were extended | [bug-stale-needed-by](bug-stale-needed-by.md) |
 | A stale server omitted a new shard | [bug-stale-server-omits-shard](bug-stale-server-omits-shard.md) |
 | A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
 | A stalled backup blocked its replica's store | [bug-stalled-backup-blocks-store](bug-stalled-backup-blocks-store.md) |
@@ -356,6 +352,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
 | A submission printed its secrets | [bug-submission-prints-secret](bug-submission-prints-secret.md) |
 | A suspended job above a lowered quota blocked its tenant | [bug-suspended-job-above-quota](bug-suspended-job-above-quota.md) |
+| A job that waited for quota stayed on a drained cell | [bug-suspended-job-blocks-drain](bug-suspended-job-blocks-drain.md) |
 | Task inputs took ten times the memory that the quota counted | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |

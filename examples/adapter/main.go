@@ -82,6 +82,7 @@ func runAdapter(ctx context.Context, o options) error {
 func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 	incarnation, sequence := uint64(time.Now().UnixMicro()), uint64(0)
 	var previous os.FileInfo
+	var knownCells []*umbrav1.CellTelemetry
 	var unreadableTime time.Duration
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		info, err := os.Stat(o.path)
@@ -101,8 +102,14 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 			slog.Error("stopping every cell, since the telemetry is unreadable", "path", o.path, "error", err)
 			request.Cells = nil
 		}
-		superseded, _ := latest.load()
-		request.Cells = completeCells(request.Cells, superseded.GetCells())
+		// An omitted cell is published only once, so that another publisher can take it over.
+		if superseded, _ := latest.load(); latest.publishedSequence.Load() < sequence {
+			knownCells = superseded.Cells
+		}
+		listedCells := request.Cells
+		if request.Cells = completeCells(listedCells, knownCells); err == nil {
+			knownCells = listedCells
+		}
 		previous, unreadableTime = info, 0
 		sequence++
 		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))
@@ -124,6 +131,7 @@ func publishVersions(ctx context.Context, telemetry umbrav1.TelemetryServiceClie
 			if needsRetry(err) {
 				continue
 			}
+			latest.publishedSequence.Store(request.Sequence)
 		}
 		select {
 		case <-replaced:

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,8 @@ type latestTelemetry struct {
 	mutex    sync.Mutex
 	request  *umbrav1.PublishTelemetryRequest
 	replaced chan struct{}
+	// publishedSequence is that of the last version that the servers have answered.
+	publishedSequence atomic.Uint64
 }
 
 func newLatestTelemetry() *latestTelemetry { return &latestTelemetry{replaced: make(chan struct{})} }

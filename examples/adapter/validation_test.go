@@ -75,3 +75,40 @@ func TestOmittedOrRepeatedCellIsPublishedAsStopped(t *testing.T) {
 		t.Errorf("cells = %q, expected %q", actual, expected)
 	}
 }
+
+// startPolling returns a function that replaces the file, and returns the version that results.
+func startPolling(t *testing.T, latest *latestTelemetry) (writeCells func(cells string) *umbrav1.PublishTelemetryRequest) {
+	path := filepath.Join(t.TempDir(), "telemetry.json")
+	go pollFile(t.Context(), options{path: path, validity: time.Hour}, latest)
+	return func(cells string) *umbrav1.PublishTelemetryRequest {
+		_, replaced := latest.load()
+		require.NoError(t, os.WriteFile(path+".new", []byte(`{"cells": [`+cells+`]}`), 0o600))
+		require.NoError(t, os.Rename(path+".new", path))
+		<-replaced
+		version, _ := latest.load()
+		return version
+	}
+}
+
+func TestOmittedCellIsPublishedUntilTheServersHaveAnswered(t *testing.T) {
+	latest := newLatestTelemetry()
+	writeCells := startPolling(t, latest)
+	writeCells(`{"cell": "a"}`)
+	writeCells("")
+	unanswered := writeCells(" ")
+	latest.publishedSequence.Store(unanswered.Sequence)
+
+	if answered := writeCells(""); len(unanswered.Cells) != 1 || len(answered.Cells) != 0 {
+		t.Errorf("cells = %v, and after an answer %v, expected one and then none", unanswered.Cells, answered.Cells)
+	}
+}
+
+func TestCellThatWasOmittedBeforeTheStartIsPublishedAsItIsSensed(t *testing.T) {
+	version := startPolling(t, newLatestTelemetry())("")
+
+	var violation error
+	if readings := listReadings(version, []string{"a"}); len(readings) != len(version.Cells) {
+		violation = fmt.Errorf("readings = %v, published cells = %v", readings, version.Cells)
+	}
+	require.ExpectedFailure(t, "adapter-forgets-omitted-cell", violation)
+}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/binary"
 	"math"
 	"strconv"
 	"time"
@@ -35,6 +36,8 @@ type continuation struct {
 	remainder  remainder
 	timeout    *callTimeout
 	hasEntered bool
+	// savedScratch is the word at getScratchAddress, if the injected call needs that.
+	savedScratch []byte
 }
 
 // continuations holds the threads that stay traced while the job runs, by their IDs. Each stop outside the injected call
@@ -61,6 +64,9 @@ func (c continuations) recordStop(threadID int, status unix.WaitStatus) (stop th
 	if pending.hasEntered {
 		pending.recordResult(threadID, &stop)
 	}
+	if pending.savedScratch != nil {
+		_, _ = unix.PtracePokeData(threadID, uintptr(getScratchAddress(&pending.registers)), pending.savedScratch) // fails only if the thread was killed
+	}
 	_ = unix.PtraceSetRegs(threadID, &pending.registers) // fails only if the thread was killed
 	delete(c, threadID)
 	return stop
@@ -73,7 +79,7 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 	_, injectedResult, _ := decodeCall(&registers)
 	_, result, _ := decodeCall(&c.registers)
 	switch isRepetition := result < 0; {
-	case injectedResult == restartSystemCall || injectedResult == -int64(unix.EINTR):
+	case injectedResult == restartSystemCall || injectedResult == restartUnlessHandled || injectedResult == -int64(unix.EINTR):
 		stop.isResultFinal = c.timeout != nil && stop.stoppedAt >= c.timeout.deadline
 		if stop.isResultFinal && isRepetition {
 			setCallResult(&c.registers, c.timeout.result)
@@ -119,6 +125,7 @@ func (c continuations) continueCall(threadID int, stop threadStop, sampler *slee
 		if exists && pending.timeout == nil {
 			pending.timeout, _ = pending.remainder.findTimeout(threadID, stop.stoppedAt)
 		}
+		exists = exists && pending.preserveSocketError(threadID)
 	case result == -int64(unix.EINTR):
 		if exists = pending.timeout != nil; !exists {
 			pending.timeout, exists = call.findTimeout(threadID, sampler.findCallStart(threadID, stop.stoppedAt))
@@ -129,11 +136,46 @@ func (c continuations) continueCall(threadID int, stop threadStop, sampler *slee
 		return
 	case result < 0 && pending.timeout == nil:
 		setCallResult(&registers, restartUnlessHandled)
+	case result < 0 && sumFields(getThreadDirectory(threadID)+"/status", "Threads") > 1:
+		return // The kernel discards no ignored signal of a traced thread, and may interrupt another thread's write for it.
 	default:
 		c[threadID] = new(pending)
 		injectCall(&registers, pending.remainder.systemCall)
 	}
 	_ = unix.PtraceSetRegs(threadID, &registers) // fails only if the thread was killed
+}
+
+// preserveSocketError reports whether the remainder may run. A network socket keeps an error for the next call if the
+// present one has transferred data, but the remainder would consume it. So it first waits with ppoll until it can transfer.
+func (c *continuation) preserveSocketError(threadID int) (mayRun bool) {
+	call, events := c.remainder.systemCall, int16(unix.POLLOUT)
+	switch call.number {
+	case unix.SYS_RECVFROM, unix.SYS_RECVMMSG:
+		events = unix.POLLIN
+	case unix.SYS_SENDTO, unix.SYS_SENDMMSG:
+	case unix.SYS_WRITE, unix.SYS_SENDFILE:
+		call.arguments[3] = 0 // These have no flags.
+	default:
+		return true
+	}
+	switch socket := inspectSocket(threadID, call.arguments[0]); {
+	case socket.kind != unix.SOCK_STREAM || socket.family == unix.AF_UNIX || events == unix.POLLIN && socket.readableBytes > 0:
+		return true
+	case socket.readyEvents&(unix.POLLERR|unix.POLLHUP) != 0:
+		return call.number == unix.SYS_RECVMMSG // That call stores its own interruption as the error.
+	case socket.readyEvents&events != 0:
+		return true
+	case socket.isNonblocking || call.arguments[3]&unix.MSG_DONTWAIT != 0:
+		return false
+	}
+	address := getScratchAddress(&c.registers)
+	c.remainder, c.savedScratch = remainder{systemCall: systemCall{unix.SYS_PPOLL, [6]uint64{address, 1}}, isPeek: true}, make([]byte, wordBytes)
+	request, _ := binary.Append(nil, binary.NativeEndian, unix.PollFd{Fd: int32(call.arguments[0]), Events: events}) // fails only for a type of variable size
+	_, err := unix.PtracePeekData(threadID, uintptr(address), c.savedScratch)
+	if err == nil {
+		_, err = unix.PtracePokeData(threadID, uintptr(address), request)
+	}
+	return err == nil
 }
 
 // interruptOverdueCalls ends the injected calls whose deadline has passed, and returns when to call it again.
@@ -167,6 +209,11 @@ func hasHandler(threadID int, signal unix.Signal) bool {
 	if signal == 0 {
 		return false
 	}
-	mask, _ := strconv.ParseUint(findStatusField(readText(getThreadDirectory(threadID)+"/status"), "SigCgt"), 16, 64)
-	return mask>>(signal-1)&1 != 0
+	return parseSignalMask(readText(getThreadDirectory(threadID)+"/status"), "SigCgt")>>(signal-1)&1 != 0
+}
+
+// parseSignalMask takes the content of /proc/PID/status.
+func parseSignalMask(status, name string) uint64 {
+	mask, _ := strconv.ParseUint(findStatusField(status, name), 16, 64)
+	return mask
 }

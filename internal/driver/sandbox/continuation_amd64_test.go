@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -16,9 +17,10 @@ import (
 )
 
 // blockingPrelude defines check_call, which runs call until it blocks, and unblock once the test has created the file "go".
+// check_wait does the same with one thread, and a second process.
 const blockingPrelude = `
 import errno, fcntl, select, signal, struct
-FUTEX = "202"
+FUTEX, PID = "202", os.getpid()
 DATA = bytes(range(251)) * 20000
 reader, writer = os.pipe()
 left, right = socket.socketpair()
@@ -26,7 +28,7 @@ def read_data(descriptor): assert open(descriptor, "rb").read(len(DATA)) == DATA
 def set_timeouts(connection, seconds):
     for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO: connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("qq", seconds, 0))
 def wait_until_blocked():
-    while open(f"/proc/{os.getpid()}/stat").read().split()[2] != "S" or open(f"/proc/{os.getpid()}/syscall").read().split()[0] in (FUTEX, "running"): time.sleep(0.001)
+    while open(f"/proc/{PID}/stat").read().split()[2] != "S" or open(f"/proc/{PID}/syscall").read().split()[0] in (FUTEX, "running"): time.sleep(0.001)
 def check_call(call, expected, unblock):
     def run_peer():
         wait_until_blocked()
@@ -39,6 +41,16 @@ def check_call(call, expected, unblock):
     actual = call()
     assert actual == expected, f"the call returned {actual!r:.50}"
     peer.join()
+def check_wait(call, expected, unblock):
+    if os.fork() == 0:
+        wait_until_blocked()
+        print("blocked")
+        while not os.path.exists("go"): time.sleep(0.001)
+        unblock()
+        os._exit(0)
+    actual = call()
+    assert actual == expected, f"the call returned {actual!r:.50}"
+    assert os.wait()[1] == 0
 `
 
 func TestPauseDoesNotShortenABlockedCall(t *testing.T) {
@@ -69,26 +81,72 @@ check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_S
 func TestPauseDoesNotEndAWaitWithATimeout(t *testing.T) {
 	for name, source := range map[string]string{
 		"epoll_wait": `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
-check_call(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), 1, lambda: os.write(writer, b"x"))`,
+check_wait(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), 1, lambda: os.write(writer, b"x"))`,
 		"sigtimedwait": `signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
-check_call(lambda: libc.sigtimedwait(b"\1" + bytes(127), None, struct.pack("qq", 1 << 62, 0)), signal.SIGHUP, lambda: os.kill(os.getpid(), signal.SIGHUP))`,
+check_wait(lambda: libc.sigtimedwait(b"\1" + bytes(127), None, struct.pack("qq", 1 << 62, 0)), signal.SIGHUP, lambda: os.kill(PID, signal.SIGHUP))`,
 		"semtimedop": `semaphore = libc.semget(0, 1, 0o600)
-check_call(lambda: libc.semtimedop(semaphore, struct.pack("hhh", 0, -1, 0), 1, struct.pack("qq", 600, 0)), 0, lambda: libc.semop(semaphore, struct.pack("hhh", 0, 1, 0), 1))`,
+check_wait(lambda: libc.semtimedop(semaphore, struct.pack("hhh", 0, -1, 0), 1, struct.pack("qq", 600, 0)), 0, lambda: libc.semop(semaphore, struct.pack("hhh", 0, 1, 0), 1))`,
 		"recv": `set_timeouts(right, 600)
-check_call(lambda: libc.recv(right.fileno(), ctypes.create_string_buffer(16), 16, 0), 2, lambda: left.send(b"ab"))`,
+check_wait(lambda: libc.recv(right.fileno(), ctypes.create_string_buffer(16), 16, 0), 2, lambda: left.send(b"ab"))`,
 		"accept": `server = socket.create_server(("127.0.0.1", 0)); set_timeouts(server, 600)
-check_call(lambda: libc.accept(server.fileno(), None, None) > 0, True, lambda: socket.create_connection(server.getsockname()))`,
+check_wait(lambda: libc.accept(server.fileno(), None, None) > 0, True, lambda: socket.create_connection(server.getsockname()))`,
 		"send": `set_timeouts(left, 600)
-check_call(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
+check_wait(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
 		"epoll_wait that a handled signal ends": `poller = select.epoll(); signal.signal(signal.SIGUSR1, lambda *_: None)
-check_call(lambda: (libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), ctypes.get_errno()), (-1, errno.EINTR),
-    lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))`,
+check_wait(lambda: (libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), ctypes.get_errno()), (-1, errno.EINTR),
+    lambda: os.kill(PID, signal.SIGUSR1))`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			pauseBlockedProgram(t, source).requireSuccess()
 		})
 	}
+}
+
+func TestPauseDoesNotEndATimedWaitOfOneOfSeveralThreads(t *testing.T) {
+	p := pauseBlockedProgram(t, `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
+check_call(lambda: print("result", libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000)), None, lambda: os.write(writer, b"x"))`)
+	p.requireSuccess()
+	var violation error
+	if output := p.readOutput(); !strings.Contains(output, "result 1") {
+		violation = fmt.Errorf("output = %q, expected one event", output)
+	}
+	require.ExpectedFailure(t, "pause-ends-timed-waits", violation)
+}
+
+func TestContinuedTransferLeavesAConnectionResetToTheNextCall(t *testing.T) {
+	const prelude = `server = socket.create_server(("127.0.0.1", 0))
+left = socket.create_connection(server.getsockname()); right = server.accept()[0]
+def reset_connection():
+    right.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); right.close()
+def get_error(): return left.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+`
+	for name, source := range map[string]string{
+		"recv":                  `right.send(b"ab"); check_call(lambda: (left.recv(4, socket.MSG_WAITALL), get_error()), (b"ab", errno.ECONNRESET), reset_connection)`,
+		"write":                 `check_call(lambda: (os.write(left.fileno(), 20 * DATA) > 0, get_error()), (True, errno.ECONNRESET), reset_connection)`,
+		"recv without a reset":  `right.send(DATA[:9]); check_call(lambda: left.recv(len(DATA), socket.MSG_WAITALL), DATA, lambda: right.sendall(DATA[9:]))`,
+		"write without a reset": `DATA *= 10; check_call(lambda: os.write(left.fileno(), DATA), len(DATA), lambda: read_data(right.detach()))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pauseBlockedProgram(t, prelude+source).requireSuccess()
+		})
+	}
+}
+
+func TestExecCompletesWhileOtherThreadsContinueTheirCalls(t *testing.T) {
+	p := startProgram(t, `
+source = """
+import os, random, sys, threading, time
+for _ in range(16): threading.Thread(target=os.write, args=(os.pipe()[1], bytes(1 << 20)), daemon=True).start()
+time.sleep(0.02 + random.random() / 100)
+if int(sys.argv[2]) < 30: os.execv(sys.executable, [sys.executable, "-Sc", sys.argv[1], sys.argv[1], str(int(sys.argv[2]) + 1)])
+"""
+os.execv("/usr/bin/python3", ["/usr/bin/python3", "-Sc", source, source, "0"])`, 1<<30, 1<<20)
+	for hasEnded := false; !hasEnded; _, hasEnded = p.GetUsage() {
+		p.pauseAndResume()
+	}
+	p.requireSuccess()
 }
 
 func TestWaitTimesOutAlthoughItIsPausedRepeatedly(t *testing.T) {

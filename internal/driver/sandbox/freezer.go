@@ -70,15 +70,56 @@ func (f *freezer) freeze() error {
 
 func (f *freezer) getStatus() (isRequested, isQuiescent bool) { return f.isFrozen, f.isQuiescent }
 
-// thaw resumes the stopped threads. recordStop resumes those that have yet to stop.
+// thaw resumes the stopped threads, and recordStop those that have yet to stop. The caller repeats it after advanceThreads' delay.
 func (f *freezer) thaw() {
 	if f.continuations == nil {
 		f.continuations = continuations{}
 	}
-	for threadID, stop := range f.stops {
-		f.continuations.resumeThread(threadID, stop, &f.sampler)
+	*f = freezer{stops: f.stops, continuations: f.continuations, sampler: f.sampler}
+	if len(f.stops) == 0 {
+		return
 	}
-	*f = freezer{continuations: f.continuations, sampler: f.sampler}
+	processIDs := listJobProcessIDs()
+	for _, id := range processIDs {
+		f.resumeThread(id)
+	}
+	// The kernel prefers the main thread for a signal to a process, and programs rely on that. After a stop, the first thread to run takes it.
+	isDelayed := map[int]bool{}
+	for _, id := range processIDs {
+		if len(f.stops) > 0 && isAboutToTakeSignal(id) {
+			for _, threadID := range listNumbers(getProcDirectory(id) + "/task") {
+				isDelayed[threadID] = true
+			}
+		}
+	}
+	for threadID := range f.stops {
+		if !isDelayed[threadID] {
+			f.resumeThread(threadID)
+		}
+	}
+}
+
+func (f *freezer) resumeThread(threadID int) {
+	if stop, isStopped := f.stops[threadID]; isStopped {
+		f.continuations.resumeThread(threadID, stop, &f.sampler)
+		delete(f.stops, threadID)
+	}
+}
+
+// isAboutToTakeSignal reports whether a process has a pending signal that its main thread takes as soon as it runs.
+func isAboutToTakeSignal(processID int) bool {
+	status := readText(getProcDirectory(processID) + "/status")
+	state, _, _ := strings.Cut(findStatusField(status, "State"), " ")
+	return (state == "R" || state == "t") && parseSignalMask(status, "ShdPnd")&^parseSignalMask(status, "SigBlk") != 0
+}
+
+// advanceThreads follows thaw, and returns when to repeat both.
+func (f *freezer) advanceThreads() time.Duration {
+	delay := f.continuations.interruptOverdueCalls()
+	if len(f.stops) > 0 {
+		return freezePollInterval
+	}
+	return delay
 }
 
 // recordStop takes the wait status of a traced thread that has stopped.

@@ -180,6 +180,8 @@ type socketStatus struct {
 	family, kind                int
 	receiveTimeout, sendTimeout time.Duration
 	readableBytes               uint64
+	readyEvents                 int16
+	isNonblocking               bool
 	// hasQueuedFiles is read after readableBytes.
 	hasQueuedFiles bool
 }
@@ -203,6 +205,10 @@ func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
 	status.family, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	status.kind, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_TYPE)
 	status.receiveTimeout, status.sendTimeout = readTimeout(unix.SO_RCVTIMEO), readTimeout(unix.SO_SNDTIMEO)
+	flags, _ := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
+	requests := []unix.PollFd{{Fd: int32(duplicate), Events: unix.POLLIN | unix.POLLOUT}}
+	_, _ = unix.Poll(requests, 0)
+	status.isNonblocking, status.readyEvents = flags&unix.O_NONBLOCK != 0, requests[0].Revents
 	readableBytes, _ := unix.IoctlGetUint32(duplicate, unix.TIOCINQ)
 	status.readableBytes, status.hasQueuedFiles = uint64(readableBytes), hasQueuedFiles(file)
 	return status

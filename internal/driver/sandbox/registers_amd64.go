@@ -18,3 +18,9 @@ func injectCall(r *unix.PtraceRegs, call systemCall) {
 	r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = call.number, a[0], a[1], a[2], a[3], a[4], a[5]
 	r.Rip -= syscallInstructionBytes
 }
+
+// getScratchAddress returns the address of a word below the stack's red zone.
+func getScratchAddress(r *unix.PtraceRegs) uint64 {
+	const redZoneBytes = 128
+	return r.Rsp - redZoneBytes - wordBytes
+}

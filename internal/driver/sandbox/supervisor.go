@@ -66,8 +66,7 @@ type supervisor struct {
 	encoder    *json.Encoder
 	directives chan directive
 	rechecks   chan recheck
-	// childSignals receives SIGCHLD, for each exit and each ptrace stop.
-	childSignals chan os.Signal
+	reaper     *reaper
 	// stopper is engine, unless that is nil, and otherwise freezer.
 	stopper stopper
 	engine  *engine
@@ -99,10 +98,9 @@ func runSupervisor() {
 	control := os.NewFile(controlDescriptor, "control")
 	decoder := json.NewDecoder(control)
 	s := &supervisor{
-		encoder: json.NewEncoder(control), directives: make(chan directive), rechecks: make(chan recheck), childSignals: make(chan os.Signal, 1),
+		encoder: json.NewEncoder(control), directives: make(chan directive), rechecks: make(chan recheck), reaper: startReaper(),
 		createdAt: readMonotonicClock(), stopEnded: sync.Cond{L: new(sync.Mutex)},
 	}
-	signal.Notify(s.childSignals, unix.SIGCHLD)
 	err := decoder.Decode(&s.setup)
 	if err == nil {
 		err = setUpNamespaces(s.setup)
@@ -157,13 +155,13 @@ func (s *supervisor) superviseJob() Exit {
 				if exit := s.collectChildren(); exit != nil {
 					return *exit
 				}
-				_ = unix.Kill(s.commandPID, received.Signal) // cannot fail, since the command is not reaped yet
+				_ = unix.Kill(s.commandPID, received.Signal) // fails only if the command has just exited
 			}
 			s.directive = received
 		case request := <-s.rechecks:
 			s.pendingRechecks = append(s.pendingRechecks, request)
 		case <-timer.C:
-		case <-s.childSignals:
+		case <-s.reaper.hasEvents:
 			if exit := s.collectChildren(); exit != nil {
 				return *exit
 			}
@@ -210,7 +208,7 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
 		s.endStop()
 		s.stopper.thaw()
-		return min(runTime-elapsed, budgetDelay, s.freezer.continuations.interruptOverdueCalls()), nil
+		return min(runTime-elapsed, budgetDelay, s.freezer.advanceThreads()), nil
 	}
 	delay, exit := s.stopJob()
 	if !hasBudget {
@@ -364,12 +362,9 @@ func getExitCode(status unix.WaitStatus) int {
 
 // collectChildren reaps orphans and records ptrace stops. It returns the command's exit, or nil.
 func (s *supervisor) collectChildren() *Exit {
-	for {
-		var status unix.WaitStatus
+	for _, event := range s.reaper.takeEvents() {
 		var exit *Exit
-		switch pid, _ := unix.Wait4(-1, &status, unix.WALL|unix.WNOHANG, nil); {
-		case pid <= 0:
-			return nil
+		switch pid, status := event.id, event.status; {
 		case s.engine != nil:
 			exit = s.engine.recordExit(pid, status)
 		case status.Stopped():
@@ -381,6 +376,7 @@ func (s *supervisor) collectChildren() *Exit {
 			return s.completeExit(exit)
 		}
 	}
+	return nil
 }
 
 // findExit is collectChildren, and also finds the exit of a command whose engine has yet to end.
