@@ -137,6 +137,10 @@ These describe the commits that they name.
 | Leads about jobs and the engine | [leads-engine](leads-engine.md) |
 | Promises about restores | [promises-restores](promises-restores.md) |
 | Leads about restores | [leads-restores](leads-restores.md) |
+| Where the guarantees have conditions on quorum, time and clocks | [promises-consensus](promises-consensus.md) |
+| Leads about starved servers, many sessions and memory | [leads-consensus](leads-consensus.md) |
+| Promises about plans, evictions and decisions | [promises-plans](promises-plans.md) |
+| Leads on the planner | [leads-plans](leads-plans.md) |
 
 ## Bugs
 
