@@ -43,8 +43,10 @@ type reconnector struct {
 	leader       string
 	isRedirected bool
 	failureCount int
-	// unreachableLeader is a server that another named, and that did not answer. The next server that answers relays the session to it.
+	// unreachableLeader is the last leader, or a server that another named, if it did not answer. The next server that answers relays the session to it.
 	unreachableLeader string
+	// redirector is the server whose redirect is being followed, unless it has already declined to relay to that address.
+	redirector string
 	// timeoutGrowth holds for slowServer, until timeoutSeriesGap after timedOutAt.
 	slowServer    string
 	timeoutGrowth time.Duration
@@ -102,18 +104,30 @@ func (r *reconnector) recordResult(last attemptResult) {
 	if last.wasConnected {
 		r.leader = r.address
 	}
+	if !r.isRedirected || last.wasConnected {
+		r.redirector = ""
+		if last.redirect != "" && last.redirect != r.unreachableLeader {
+			r.redirector = r.address
+		}
+	}
+	hasUsedGrowth := last.hasTimedOut && r.getServerGrowth(r.address) > 0
 	switch {
 	case last.wasConnected && last.wasRelayed:
+		r.leader = ""
+	case last.wasConnected && hasUsedGrowth:
+		r.unreachableLeader = r.address
 	case last.wasConnected || last.wasRelayed || last.redirect != "":
 		r.unreachableLeader = ""
 	case r.isRedirected:
-		r.unreachableLeader = r.address
+		r.leader, r.unreachableLeader = "", r.address
 		if last.hasTimedOut {
 			r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
 			r.slowServer = r.address
 		}
+	case last.hasTimedOut && r.address == r.leader:
+		r.unreachableLeader = r.address
 	}
-	if r.unreachableLeader != "" || last.hasTimedOut && r.getServerGrowth(r.address) > 0 {
+	if hasUsedGrowth {
 		r.leader = ""
 	}
 }
@@ -137,6 +151,10 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 	r.failureCount++
 	if last.hasTimedOut && r.leader != "" && r.leader != r.address {
 		r.address = r.leader
+		return delay
+	}
+	if last.redirect == "" && r.redirector != "" {
+		r.address = r.redirector
 		return delay
 	}
 	skipped := []string{r.unreachableLeader}
