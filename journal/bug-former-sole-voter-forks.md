@@ -12,7 +12,7 @@ that log: what it has appended since may have the index and the term of other en
 That left three cases, which a second fix addressed:
 
 - With the credentials directory rolled back too, nothing named a peer, and the server led before their pings arrived. It now pings every server that it knows, and listens for 500 ms.
-  A server that knew only itself could then never fetch the directory, so a leader sends it to each unreachable member that has an older one.
+  A server that knew only itself could then never fetch the directory, so a leader sends it to each server that has an older one.
 - The exceptions for a dead learner, and for the time after a restore or a forced recovery, also applied to a log that was rolled back to such a time. A file in the credentials
   directory, written before the first promotion, now ends both. A forced recovery removes it, and so does the leader of a shard that has shrunk to one replica.
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
@@ -17,6 +18,8 @@ const (
 	// large, or for maxStepDelay. A wrong step forward would expire every deadline that it passes,
 	// so for such a step maxStepDelay begins only when no voter's wall clock shows trusted time any more.
 	maxStepDelay = 15 * time.Second
+	// resampleDelay is how long a replica that was paused or cut off waits for a voter that may contradict a step forward.
+	resampleDelay = keepaliveTimeout + dialTimeout
 )
 
 // Instant is one reading of a server's clocks.
@@ -40,11 +43,15 @@ type clockMonitor struct {
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
 	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
 	step, steppedAt time.Duration
-	// contradictedAt is the last time, during a step forward, at which a voter's wall clock agreed with origin.
-	contradictedAt time.Duration
+	// heldUntil is maxStepDelay after the last time, during a step forward, at which
+	// any replica with that step saw a voter's wall clock agree with trusted time.
+	heldUntil time.Duration
+	// A majority's wall clocks have agreed with this one from agreedSince to agreedAt, with no gap over peerTimeout.
+	agreedSince, agreedAt time.Duration
 	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
 	isConfirmed bool
 	// isTrusted says that the wall clock also still agrees with origin, or has stepped with the majority.
+	// It is also set, without isConfirmed, while peers that hold a step complete a majority for origin.
 	isTrusted bool
 }
 
@@ -64,30 +71,44 @@ func (c *clockMonitor) measureStepAge(now Instant) time.Duration {
 	return now.Monotonic - c.steppedAt
 }
 
-// isStepRecent reports whether the present step may still be an error that is about to be corrected.
-func (c *clockMonitor) isStepRecent(now Instant) bool {
-	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
-	delayStart := c.steppedAt
-	if c.contradictedAt != 0 {
-		delayStart = max(delayStart, c.contradictedAt)
+// measureHold returns the time until heldUntil, or 0 if that has passed.
+func (c *clockMonitor) measureHold(now Instant) time.Duration {
+	return max(0, c.heldUntil-now.Monotonic)
+}
+
+func (c *clockMonitor) recordAgreement(now Instant) {
+	if now.Monotonic-c.agreedAt > peerTimeout {
+		c.agreedSince = now.Monotonic
 	}
-	return c.step != 0 && !isReturn && now.Monotonic-c.steppedAt < c.step.Abs() && now.Monotonic-delayStart < maxStepDelay
+	c.agreedAt = now.Monotonic
+}
+
+// isStepRecent reports whether the present step may still be an error that is about to be corrected.
+func (c *clockMonitor) isStepRecent(now Instant, isUnanimous bool) bool {
+	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
+	mayBeContradicted := c.step > 0 && (c.measureHold(now) > 0 || !isUnanimous && now.Monotonic-c.agreedSince < resampleDelay)
+	age := now.Monotonic - c.steppedAt
+	return c.step != 0 && !isReturn && age < c.step.Abs() && (age < maxStepDelay || mayBeContradicted)
 }
 
 // clockSample bounds a peer's origin; the bounds differ by the round trip.
 type clockSample struct {
 	earliest, latest int64
 	takenAt          time.Duration // monotonic
-	stepAge          time.Duration // at takenAt
+	step, stepAge    time.Duration // at takenAt
+	// heldUntil counts from the ping, so that replicas that pass a hold back and forth never extend it.
+	heldUntil time.Duration
 }
 
 func (s *clockSample) record(pong *consensuspb.Pong, sentAt, receivedAt time.Duration) {
 	if receivedAt-sentAt <= maxClockError {
 		*s = clockSample{
-			earliest: pong.GetWallUnixNanoseconds() - int64(receivedAt),
-			latest:   pong.GetWallUnixNanoseconds() - int64(sentAt),
-			takenAt:  receivedAt,
-			stepAge:  time.Duration(pong.GetClockStepAgeNanoseconds()),
+			earliest:  pong.GetWallUnixNanoseconds() - int64(receivedAt),
+			latest:    pong.GetWallUnixNanoseconds() - int64(sentAt),
+			takenAt:   receivedAt,
+			step:      time.Duration(pong.GetClockStepNanoseconds()),
+			stepAge:   time.Duration(pong.GetClockStepAgeNanoseconds()),
+			heldUntil: sentAt + time.Duration(pong.GetClockHoldNanoseconds()),
 		}
 	}
 }
@@ -99,6 +120,12 @@ func (s clockSample) refutes(origin int64) bool {
 // isConclusive is false if a long round trip hides whether origin is within maxClockError of the peer's.
 func (s clockSample) isConclusive(origin int64) bool {
 	return s.refutes(origin) || origin <= s.earliest+int64(maxClockError) && origin >= s.latest-int64(maxClockError)
+}
+
+// isHoldingTime reports whether the peer's wall clock has stepped, and its trusted time agrees with origin.
+func (s clockSample) isHoldingTime(origin int64) bool {
+	wallOrigin := origin + int64(s.step)
+	return s.step != 0 && !s.refutes(wallOrigin) && s.isConclusive(wallOrigin)
 }
 
 func (n *Node) checkClock(now Instant) {
@@ -114,6 +141,8 @@ func (n *Node) checkClock(now Instant) {
 	var agreeingCount, steppedCount, disagreeingCount int
 	// refutingCount is the part of disagreeingCount whose clocks are trusted and have not stepped.
 	var refutingCount int
+	// holdingCount is the part of disagreeingCount whose trusted time agrees with this wall clock.
+	var holdingCount int
 	var peerStep int64
 	for _, name := range voters {
 		switch peer := n.peers.getPeer(name); {
@@ -123,7 +152,10 @@ func (n *Node) checkClock(now Instant) {
 		case peer.clock.refutes(origin):
 			disagreeingCount++
 			if step > 0 && !peer.clock.refutes(clock.origin) {
-				clock.contradictedAt = max(clock.contradictedAt, peer.clock.takenAt)
+				clock.heldUntil = max(clock.heldUntil, peer.clock.takenAt+maxStepDelay)
+			}
+			if peer.clock.isHoldingTime(origin) {
+				holdingCount++
 			}
 			if peer.pong.GetClockTrusted() && peer.pong.GetClockStepNanoseconds() == 0 {
 				refutingCount++
@@ -132,6 +164,7 @@ func (n *Node) checkClock(now Instant) {
 			agreeingCount = agreeingCount + 1
 			steppedCount = steppedCount + 1
 			peerStep = peer.pong.GetClockStepNanoseconds()
+			clock.heldUntil = max(clock.heldUntil, peer.clock.heldUntil)
 			if peer.clock.stepAge > 0 {
 				clock.steppedAt = min(clock.steppedAt, peer.clock.takenAt-peer.clock.stepAge)
 			}
@@ -144,19 +177,25 @@ func (n *Node) checkClock(now Instant) {
 		// The delay of a step does not run while only a minority has it.
 		clock.steppedAt = now.Monotonic
 	}
+	if agreeingCount >= majority {
+		clock.recordAgreement(now)
+	}
+	isStepRecent := clock.isStepRecent(now, agreeingCount == len(voters))
+	// A replica that has just started reports no step. During a hold, that does not show that it has followed one.
+	isHeld := agreeingCount >= majority && clock.measureHold(now) > 0
 	drift := time.Duration(origin - clock.origin)
 	isTrusted := clock.isConfirmed && step == 0
 	switch {
 	case agreeingCount >= majority && isTrusted:
 		clock.origin += int64(max(-maxSlewPerTick, min(drift, maxSlewPerTick)))
-	case steppedCount >= majority && clock.isStepRecent(now):
+	case steppedCount >= majority && isStepRecent:
 		clock.isConfirmed, isTrusted = true, true
-	case steppedCount >= majority && clock.origin == 0 && peerStep != 0:
+	case (steppedCount >= majority || isHeld) && clock.origin == 0 && peerStep != 0:
 		// This replica has started during a step, and takes the time that its peers have kept.
 		clock.origin = origin - peerStep
 		clock.isConfirmed = true
 		isTrusted = true
-	case agreeingCount >= majority && steppedCount+disagreeingCount >= majority && clock.isStepRecent(now):
+	case (agreeingCount >= majority && steppedCount+disagreeingCount >= majority || isHeld) && isStepRecent:
 		// The next samples of the disagreeing peers may show the same step.
 	case agreeingCount >= majority:
 		if step != 0 {
@@ -168,6 +207,9 @@ func (n *Node) checkClock(now Instant) {
 		isTrusted = true
 	case disagreeingCount >= majority:
 		clock.isConfirmed, isTrusted = false, false
+	case step == 0 && agreeingCount+holdingCount >= majority:
+		// Too few replicas with the step are left to confirm each other, but they confirm this clock.
+		clock.origin, isTrusted = cmp.Or(clock.origin, origin), true
 	}
 	if clock.isTrusted && !isTrusted {
 		n.logger.Error("the wall clock disagrees with the majority", "drift", drift, "disagreeing_count", disagreeingCount)

@@ -30,7 +30,7 @@ type HostConfig struct {
 	// IsLoading, if set, reports whether the server still loads its state machines. Its replicas vote and
 	// append meanwhile, and pass on a leadership, so a group is ready as soon as any one server has loaded.
 	IsLoading func() bool
-	// GetAssignment, if set, tells a restarted sole voter which servers to ask whether it still is one.
+	// GetAssignment, if set, tells a restarted sole voter which servers to ask whether it still is one, and a member which to tell.
 	GetAssignment func(group uint32) Assignment
 	// OnUnknownGroup, if set, is called about once a second while a peer lists this
 	// server as a member of a group that is not open here: the server was added

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -99,7 +100,7 @@ func (n *Node) sendPings() {
 		Membership:      n.newestMembership,
 	}}
 	n.broadcast(header)
-	for _, name := range n.listServersToAsk() {
+	for _, name := range n.listNonMembersToPing() {
 		n.messages = append(n.messages, Message{From: n.name, To: name, Header: header})
 	}
 }
@@ -126,6 +127,7 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 		WriteNanoseconds:     int64(n.writes.recentDuration),
 
 		ClockStepAgeNanoseconds: int64(n.clock.measureStepAge(now)),
+		ClockHoldNanoseconds:    int64(n.clock.measureHold(now)),
 	}
 	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
 		// Whatever a leader has not yet synced, it appended in its own term.
@@ -155,7 +157,7 @@ func (n *Node) getMatchIndex(name string) (match uint64) {
 
 func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensuspb.Pong) {
 	if !n.isFromCurrentGeneration(header) || pong.GetPingIncarnation() != n.recovery.incarnation ||
-		pong.GetPingSequence() <= from.pong.GetPingSequence() {
+		pong.GetPingSequence() <= from.pong.GetPingSequence() || !slices.Contains(n.peers.otherMembers, from.name) {
 		return
 	}
 	now, sentAt := n.config.Clock(), time.Duration(pong.GetPingSentNanoseconds())

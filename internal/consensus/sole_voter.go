@@ -32,12 +32,15 @@ func (n *Node) listUnanswered(names []string) []string {
 	return slices.DeleteFunc(removeName(names, n.name), func(name string) bool { return n.peers.getPeer(name).hasAnswered })
 }
 
-// listServersToAsk returns the servers that a probing sole voter pings. A member's answer has the newest membership.
-func (n *Node) listServersToAsk() []string {
-	if !n.isProbingSoleVoter() {
+// listNonMembersToPing returns the servers outside the group that get its pings. A probing sole voter learns the newest
+// membership from their answers. An active member tells it to a former sole voter, whose old directory may name no peer.
+func (n *Node) listNonMembersToPing() []string {
+	isActiveMember := n.recovery.state == RecoveryActive && !n.isRemoved()
+	if n.config.GetAssignment == nil || !isActiveMember && !n.isProbingSoleVoter() {
 		return nil
 	}
-	return n.listUnanswered(n.config.GetAssignment(uint32(n.config.Group)).Servers)
+	servers := removeName(n.config.GetAssignment(uint32(n.config.Group)).Servers, n.name)
+	return slices.DeleteFunc(servers, func(name string) bool { return slices.Contains(n.peers.otherMembers, name) })
 }
 
 // isSoleVoterUnconfirmed reports whether the servers that have not answered may have continued the group without this replica.

@@ -93,28 +93,19 @@ func (s *directoryCache) checkReplicasAnswer(ctx context.Context, shardID uint32
 	return nil
 }
 
-// repairDirectoryCopies sends the directory to each unreachable member of a led shard that has an
-// older one. A copy that was rolled back may name none of the servers that could be asked for it.
+// repairDirectoryCopies has each leader send the directory to every server that has an older
+// one. A copy that was rolled back may name none of the servers that could be asked for it.
 func (s *localReplicas) repairDirectoryCopies(ctx context.Context) {
-	unreachable := map[string]bool{}
-	for _, group := range s.listLedGroups() {
-		for _, member := range group.Status().Members {
-			if member.RecoveryState == consensus.RecoveryUnknown {
-				unreachable[member.Name] = true
-			}
-		}
+	if len(s.listLedGroups()) == 0 {
+		return
 	}
 	current := s.loadView()
-	for name := range unreachable {
-		// The next round repeats a failed exchange.
-		_, _ = callServer(s.directoryCache, name, func(control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
-			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-			defer cancel()
-			answer, err := control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision})
-			if err != nil || answer.Revision >= current.Revision {
-				return answer, err
-			}
-			return control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision, Directory: current.Directory.Directory})
-		})
-	}
+	// The next round repeats a failed exchange.
+	callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
+		answer, err := control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision})
+		if err != nil || answer.Revision >= current.Revision {
+			return answer, err
+		}
+		return control.ExchangeDirectory(ctx, &serverpb.DirectoryOffer{Revision: current.Revision, Directory: current.Directory.Directory})
+	})
 }

@@ -477,9 +477,11 @@ type Pong struct {
 	// The sender has voted in term, and that vote waits for its disk.
 	VoteUnsynced bool `protobuf:"varint,18,opt,name=vote_unsynced,json=voteUnsynced,proto3" json:"vote_unsynced,omitempty"`
 	// The sender's server still loads its state, and so cannot be a ready leader.
-	Loading       bool `protobuf:"varint,19,opt,name=loading,proto3" json:"loading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Loading bool `protobuf:"varint,19,opt,name=loading,proto3" json:"loading,omitempty"`
+	// How much longer the sender holds a step forward because a voter's wall clock has contradicted it.
+	ClockHoldNanoseconds int64 `protobuf:"varint,20,opt,name=clock_hold_nanoseconds,json=clockHoldNanoseconds,proto3" json:"clock_hold_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -645,6 +647,13 @@ func (x *Pong) GetLoading() bool {
 	return false
 }
 
+func (x *Pong) GetClockHoldNanoseconds() int64 {
+	if x != nil {
+		return x.ClockHoldNanoseconds
+	}
+	return 0
+}
+
 // StepDown says that the sender no longer leads the term.
 type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -778,7 +787,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xea\x05\n" +
+	"membership\"\xa0\x06\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -804,7 +813,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tcandidate\x18\x10 \x01(\bR\tcandidate\x12;\n" +
 	"\x1aclock_step_age_nanoseconds\x18\x11 \x01(\x03R\x17clockStepAgeNanoseconds\x12#\n" +
 	"\rvote_unsynced\x18\x12 \x01(\bR\fvoteUnsynced\x12\x18\n" +
-	"\aloading\x18\x13 \x01(\bR\aloading\"\x1e\n" +
+	"\aloading\x18\x13 \x01(\bR\aloading\x124\n" +
+	"\x16clock_hold_nanoseconds\x18\x14 \x01(\x03R\x14clockHoldNanoseconds\"\x1e\n" +
 	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +
