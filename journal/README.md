@@ -206,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
@@ -234,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job that started late could not finish during an outage | [bug-late-start-not-reported](bug-late-start-not-reported.md) |
 | An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
 | A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
+| A second silent server delayed a relayed session until the fence | [bug-relay-after-fence](bug-relay-after-fence.md) |
 | A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
 | A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
@@ -247,6 +249,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
 | A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
+| A held clock step stalled its shard, or was followed too early | [bug-held-clock-step](bug-held-clock-step.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
 | A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
