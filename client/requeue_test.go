@@ -3,6 +3,10 @@ package client
 import (
 	"context"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -40,5 +44,16 @@ func TestWaitSeesARequeueThatItsWatchDeliversLate(t *testing.T) {
 	})
 	if tasks := require.Value(c.WaitMany(t.Context(), "", []string{"job", "other"}, nil)); tasks[0].Revision != 3 {
 		t.Errorf("task = %v, expected its success", tasks[0])
+	}
+}
+
+func TestWaitReturnsAFailureWhoseShardIsDown(t *testing.T) {
+	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) { return nil, status.Error(codes.Unavailable, "no leader") }})
+	c.retryTimeout = time.Millisecond
+	follower := &taskFollower{Client: c, latest: map[string]*umbrav1.Task{
+		"job": {State: umbrav1.TaskState_TASK_STATE_FAILED}, "other": {State: umbrav1.TaskState_TASK_STATE_SUCCEEDED},
+	}}
+	if isBehind, err := follower.hasUnseenRequeue(t.Context()); isBehind || err != nil {
+		t.Errorf("isBehind = %t, error = %v, expected the wait to end", isBehind, err)
 	}
 }

@@ -107,6 +107,9 @@ func (f *taskFollower) hasUnseenRequeue(ctx context.Context) (bool, error) {
 	hasChanged := false
 	reader := &taskFollower{Client: f.Client, tenant: f.tenant, latest: maps.Clone(f.latest), onChange: func(*umbrav1.Task) { hasChanged = true }}
 	err := reader.readTasks(ctx, f.listChangeableIDs())
+	if ctx.Err() == nil {
+		err = nil // The outage of a shard does not withhold the results that the watch has delivered.
+	}
 	return hasChanged, err
 }
 

@@ -11,3 +11,5 @@
 **Cost.** Those reads, which need the shards of those tasks.
 
 **Tests.** `client.TestWaitSeesARequeueThatItsWatchDeliversLate`, `test_late_requeue.py`.
+
+An independent test of this fix found that the second read failed a finished wait while a failed task's shard was down. The wait now returns what it has seen (`TestWaitReturnsAFailureWhoseShardIsDown`).

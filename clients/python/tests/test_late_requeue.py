@@ -23,3 +23,12 @@ class LateRequeueTest(unittest.TestCase):
             mock.patch.object(client, "_read_tasks", return_value=[requeued]),
         ):
             self.assertEqual(client.wait_many(["job", "other"])["job"].revision, 3)
+
+    def test_wait_returns_a_failure_whose_shard_is_down(self) -> None:
+        batch = [make_task("job", 1, umbra.TaskState.FAILED), make_task("other", 1, umbra.TaskState.SUCCEEDED)]
+        client = umbra.Client.__new__(umbra.Client)
+        with (
+            mock.patch.object(client, "_follow_tasks", return_value=[batch]),
+            mock.patch.object(client, "_read_tasks", side_effect=umbra.UmbraError("unavailable", "no leader")),
+        ):
+            self.assertEqual(client.wait_many(["job", "other"])["job"].revision, 1)

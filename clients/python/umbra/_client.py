@@ -314,7 +314,10 @@ class Client:
         request_ids = [request_id for request_id, task in finished.items() if task.state in states]
         if len(finished) == 1 or not request_ids:
             return False
-        tasks = self._read_tasks(request_ids, set(), deadline)
+        try:
+            tasks = self._read_tasks(request_ids, set(), deadline)
+        except (UmbraError, TimeoutError):
+            return False  # The outage of a shard does not withhold the results that the watch has delivered.
         return any(task.revision > finished[task.request_id].revision for task in tasks)
 
     def wait_all(
