@@ -138,13 +138,11 @@ def is_chain_intact(texts: list[str]) -> bool:
 
 def check_job_results(history: History) -> Violations:
     """P3: outputs form one unbroken chain, and a job that succeeded has its whole, correct result."""
-    final_outputs, ended_keys = get_final_outputs(history), history.list_reported_keys("endedTasks")
+    final_outputs = get_final_outputs(history)
     for key, task in history.final_tasks.items():
         outputs, labels = final_outputs.get(key, {}), task["spec"]["labels"]
         step_count = get_number(labels, "step_count")
         has_succeeded = task["state"] == "TASK_STATE_SUCCEEDED"
-        # A restore fails a job that ended after the backup, and keeps its result.
-        has_succeeded |= key in ended_keys and "result" in outputs
         if "results" in labels:
             expected = labels["results"].split()[get_number(task["spec"].get("array", {}), "index")]
             digests = {name: compute_digest(text)[: len(expected)] for name, text in outputs.items()}

@@ -81,7 +81,6 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
 def run_with_disturbances(arguments: argparse.Namespace, recorder: Recorder) -> None:
     workload = create_workload(arguments, arguments.config, recorder)
     disturber, deadline = Disturber(workload, arguments.seed), time.time() + arguments.seconds
-    workload.long_job_deadline = deadline - FINISH_TIMEOUT_SECONDS / 2
     workload.start()
     for name in itertools.cycle(list_fault_names(Disturber)):
         time.sleep(5)

@@ -67,8 +67,7 @@ class ProgramWorkload(Workload):
         program = mode or "explicit"
         # The engine's slow forks make a step take about 1 s, which is three times as long as without it.
         step_seconds = 1 if program == "process" else 0.5
-        is_too_late = program == "process" and time.time() > self.long_job_deadline
-        step_count = 40 if is_too_late else self.random.choice([40, 100])
+        step_count = self.random.choice([40, 100])
         expected = compute_undisturbed_result(program, step_count)
         job, seconds = f"workers-{mode or 'default'}", int(step_count * step_seconds)
         spec = self.build_program_spec(job, WORKER_SCRIPT, seconds, [expected])

@@ -41,8 +41,8 @@ def find_regressions(task: Json, final: Json) -> Iterator[str]:
 
 
 def check_restores(history: History) -> Violations:
-    """A restore keeps every earlier task with its outputs, reuses no version, and reports what it fails or forgets."""
-    lost_keys, ended_keys = find_lost_keys(history), history.list_reported_keys("endedTasks")
+    """A restore keeps every earlier task with its outputs, reuses no version, and reports what it forgets."""
+    lost_keys = find_lost_keys(history)
     for key in history.list_reported_keys("lostCheckpoints"):
         yield f"{key} lost its checkpoint, although no cell lost its disk"
     for key in history.list_reported_keys("unknownTasks") - lost_keys:
@@ -56,9 +56,7 @@ def check_restores(history: History) -> Violations:
                     yield f"{key} was seen outside the lost interval, and is missing"
                 continue
             is_canary = final["spec"]["labels"]["job"] not in ("filler", "exceed")
-            dependency = (key[0], final["decision"]["reason"].get("dependency"))
-            may_fail = not is_canary or key in ended_keys or dependency in ended_keys
-            if not is_finished(final) or (final["state"] != "TASK_STATE_SUCCEEDED" and not may_fail):
+            if not is_finished(final) or (final["state"] != "TASK_STATE_SUCCEEDED" and is_canary):
                 yield f"{key} is {final['state']}: {final.get('failure') or final['decision']['reason']}"
             for end, task in seen:
                 if end < restore["time"] and key not in lost_keys:

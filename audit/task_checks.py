@@ -23,10 +23,8 @@ from restore_checks import find_lost_keys
 
 # The fields that a revision fixes. The others follow the clock or the repair of copies.
 COMMITTED_FIELDS = ("cell", "epoch", "decision", "startedAt", "finishedAt", "exitCode", "failure", "move")
-# The second is for an ID that an unfinished submission has tied to a shard that cannot run the new spec.
-CONFLICT_CODES = {"already_exists", "failed_precondition"}
 EXPECTED_CODES = {
-    "TaskService/SubmitTask": CONFLICT_CODES,
+    "TaskService/SubmitTask": {"already_exists"},
     "TaskService/GetTask": {"not_found"},
     "TaskService/CancelTask": {"not_found"},
     "TaskService/ApproveTask": {"not_found", "failed_precondition"},
@@ -128,7 +126,7 @@ def check_idempotency(history: History) -> Violations:
     for key, task in history.final_tasks.items():
         for call in history.list_calls(key, "SubmitTask"):
             is_same = call["request"]["spec"]["labels"] == task["spec"]["labels"]
-            if call["code"] in (CONFLICT_CODES if is_same else {"ok"}):
+            if call["code"] == ("already_exists" if is_same else "ok"):
                 yield f"{key}: a submission with is_same_spec={is_same} got {call['code']}"
 
 

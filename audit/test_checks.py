@@ -228,6 +228,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("listings", "listing.listed", [[*KEY, 2]]),
     ("listings", "listing.listed", [[*KEY, 3], [*KEY, 3]]),
     ("idempotency", "submit.code", "already_exists"),
+    ("errors", "submit.code", "failed_precondition"),
     ("idempotency", "submit.request.spec.labels", {"job": "other"}),
     ("watches", "running", DELETE),
     ("watches", "finished", DELETE),
@@ -400,6 +401,17 @@ class ChecksTest(unittest.TestCase):
                 self.assertFalse(find_violations("restores", events))
                 set_value(events, path, value)
                 self.assertTrue(find_violations("restores", events))
+
+    def test_success_that_a_restore_turns_into_a_failure_is_found(self) -> None:
+        reports = [{"endedTasks": [{"tenant": KEY[0], "requestId": KEY[1]}]}]
+        events = build_events() | {"restore": RESTORE | {"reports": reports}}
+        set_value(events, "final.task.spec.labels", {"job": "fold", "input": "digest"})
+        set_value(events, "results.outputs", {"result": "digest"})
+        for state, is_violation in (("TASK_STATE_SUCCEEDED", False), ("TASK_STATE_FAILED", True)):
+            set_value(events, "final.task.state", state)
+            for check_name in ("job_results", "restores"):
+                with self.subTest(state=state, check=check_name):
+                    self.assertEqual(bool(find_violations(check_name, events)), is_violation)
 
     def test_each_check_has_a_mutation(self) -> None:
         self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))

@@ -66,8 +66,6 @@ class Workload:
         self.watched_keys: set[Key] = set()
         self.is_submitting = self.is_watching = True
         self.has_unrated_cells = False
-        # The last time at which to submit a job of 100 s, which must finish within the timeout of stop.
-        self.long_job_deadline = time.time() + 30
         self.submitters: list[threading.Thread] = []
         self.observers: list[threading.Thread] = []
 
