@@ -157,10 +157,15 @@ func (w *fleetWorkload) submitWithCalls(r *request) {
 		}
 	}
 	callOwner := func(command *ledgerpb.Command) {
-		w.findOwner(r, w.drawView(), func(owner *ledgerChecker) { w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {}) })
+		w.findOwner(r, w.drawView(), func(owner *ledgerChecker) {
+			if command.GetApprove().GetApproved() {
+				owner.approvedRequests[r.key.RequestId] = true
+			}
+			w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {})
+		})
 	}
 	scheduleCall(30, func() { w.submit(r, w.drawView()) })
-	scheduleCall(10, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: r.key}}) })
+	scheduleCall(10, func() { w.cancelTask(r) })
 	scheduleCall(30, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: r.key}}) })
 	scheduleCall(50, func() { w.findOwner(r, w.drawView(), func(*ledgerChecker) {}) })
 	scheduleCall(30, func() { w.amendTask(r) })

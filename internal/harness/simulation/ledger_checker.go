@@ -40,6 +40,11 @@ type ledgerChecker struct {
 	// allowedRequeues counts, by request ID, the calls that may still requeue a task. cancelledAt has a sequence by group.
 	allowedRequeues map[string]int
 	cancelledAt     map[string]uint64
+	// openCancellations counts the unanswered cancellations by request ID.
+	openCancellations map[string]int
+	// heldRequests has the request IDs that were admitted above the committed approvalThreshold, and approvedRequests those whose approval was sent.
+	heldRequests, approvedRequests map[string]bool
+	approvalThreshold              int64
 	// publishedLimits holds each cell's publications, in order.
 	publishedLimits map[string][][]*ledgerpb.LimitStep
 }
@@ -53,6 +58,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{},
+		openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
 		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{}, publishedLimits: map[string][][]*ledgerpb.LimitStep{},
@@ -82,7 +88,8 @@ func (l *ledgerChecker) checkCommitted(observer string, tasks ...*ledgerpb.Task)
 }
 
 func isSameRevision(a, b *ledgerpb.Task) bool {
-	return a.RequestId == b.RequestId && a.Status == b.Status && a.Cell == b.Cell && a.Epoch == b.Epoch && proto.Equal(a.Decision, b.Decision)
+	return a.RequestId == b.RequestId && a.Status == b.Status && a.Cell == b.Cell && a.Epoch == b.Epoch && proto.Equal(a.Decision, b.Decision) &&
+		proto.Equal(a.Spec, b.Spec) && proto.Equal(a.Checkpoint, b.Checkpoint)
 }
 
 func (l *ledgerChecker) applyEntry(data []byte) {
@@ -113,6 +120,9 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	for _, object := range transaction.Objects {
 		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
 		l.objects[object.Id] = object
+	}
+	if transaction.Policy != nil {
+		l.approvalThreshold = transaction.Policy.ApprovalThreshold
 	}
 	l.recordCancellations(transaction)
 	l.checkPreemptions(transaction)
@@ -185,6 +195,8 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		c.Failf("P1: %v follows %v", taskSummary{task}, old)
 	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
 		l.checkDecision(old, task)
+		l.checkCancellation(task)
+		l.checkApproval(old, task)
 		l.checkPipeline(old, task)
 		l.checkPoints(old, task)
 		l.checkResult(old, task)

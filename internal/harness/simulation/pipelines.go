@@ -72,7 +72,7 @@ func (w *fleetWorkload) amendTask(r *request) {
 			command.Kind = &ledgerpb.Command_Requeue{Requeue: amend}
 			owner.allowedRequeues[r.key.RequestId]++
 		}
-		w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {})
+		w.callAboutTask(r, owner, command, func(result *ledgerpb.Result) { w.scheduleDelayedAttempt(owner, command, result) })
 	})
 }
 

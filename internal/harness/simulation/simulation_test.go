@@ -98,7 +98,7 @@ func TestFleetWorkload(t *testing.T) {
 	requireCoverage(t, totals, "moves committed", "jobs restored", "recovery points recorded", "jobs restored from a recovery point", "moves committed as a recovery point",
 		"branches discarded", "copies repaired", "stale reports refused", "deadline checks", "checkpoint requests answered",
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
-		"dependencies met", "tasks rejected for a dependency", "tasks requeued",
+		"dependencies met", "tasks rejected for a dependency", "tasks requeued", "delayed attempts", "starts after an approval",
 		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused")
 }
 

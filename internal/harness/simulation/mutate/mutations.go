@@ -66,6 +66,12 @@ func listMutations() []mutation {
 		{name: "call-record", edits: []edit{
 			{"planner/calls.go", "if id == key.id {", "if id == key.id && false {"},
 		}},
+		{name: "finished-task-call-record", edits: []edit{
+			{"planner/calls.go", "if key.id == 0 || finished.Status", "if true || finished.Status"},
+		}},
+		{name: "approval-after-requeue", edits: []edit{
+			{"planner/admission.go", "<= threshold || task.Approved {", "<= threshold || task.Approved || task.RequeueCount > 0 {"},
+		}},
 		{name: "discarding-old-history", edits: []edit{
 			{"consensus/recovery.go", "|| !n.isIdle() ||", "|| !n.isIdle() || n.last.Index > 0 ||"},
 		}},
