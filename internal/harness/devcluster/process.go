@@ -156,20 +156,6 @@ func (p *Process) runChild(command *exec.Cmd, started chan<- error) {
 	}
 }
 
-// WaitForExit reports whether the last execution that this process started has ended before ctx.
-func (p *Process) WaitForExit(ctx context.Context) bool {
-	running := p.child.Load()
-	if running == nil {
-		return false
-	}
-	select {
-	case <-running.exited:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // ReadLogTail returns the end of the process's output.
 func (p *Process) ReadLogTail() string {
 	content, err := os.ReadFile(p.GetLogPath())

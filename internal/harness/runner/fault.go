@@ -55,12 +55,10 @@ type faultSet struct {
 	active []*activeFault
 	// processLocks maps a *devcluster.Process to the *sync.Mutex that serializes changes to it.
 	processLocks sync.Map
-	// exitTimes holds when a process with a full disk ended by itself, which it may.
-	exitTimes map[*devcluster.Process]time.Duration
 }
 
 func newFaultSet(r *run) *faultSet {
-	return &faultSet{run: r, exitTimes: map[*devcluster.Process]time.Duration{}}
+	return &faultSet{run: r}
 }
 
 func (s *faultSet) listFaults(processName string) []*activeFault {
@@ -148,7 +146,7 @@ func (s *faultSet) end(ctx context.Context, active *activeFault) {
 				return err
 			}
 		}
-		return s.applyFaults(ctx, process, record.IsRestart || s.recordExit(process))
+		return s.applyFaults(ctx, process, record.IsRestart)
 	})
 	s.printNote("end of %s %s", active.Action, describeTarget(active))
 	s.recordFault(record, active.processes...)
@@ -229,7 +227,6 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		return nil
 	}
 	state := mergeStates(faults)
-	mayExit := state.DiskFull
 	if s.DiskBytes > 0 {
 		if err := process.SetDiskFull(state.DiskFull); err != nil {
 			return err
@@ -237,11 +234,7 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		state.DiskFull = false
 	}
 	isPaused := slices.ContainsFunc(faults, func(active *activeFault) bool { return active.Action == scenario.ActionPause })
-	err := s.controlProcess(ctx, process, state, isPaused, mayRestart)
-	if err != nil && mayExit && process.WaitForExit(ctx) {
-		return nil // handleExit has it restarted when the fault ends.
-	}
-	return err
+	return s.controlProcess(ctx, process, state, isPaused, mayRestart)
 }
 
 func (s *faultSet) controlProcess(ctx context.Context, process *devcluster.Process, state fault.State, isPaused, mayRestart bool) error {
@@ -281,27 +274,8 @@ func mergeStates(faults []*activeFault) fault.State {
 	return state
 }
 
-// handleExit records a process that ended by itself. One with a full disk may
-// stop, and is restarted when the fault ends, as its service manager would do.
+// handleExit records a process that ended by itself as a crash. No fault excuses one.
 func (s *faultSet) handleExit(process *devcluster.Process, err error) {
 	s.printNote("%v", err)
-	if slices.ContainsFunc(s.listFaults(process.Name), func(active *activeFault) bool { return active.Action == scenario.ActionFullDisk }) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.exitTimes[process] = s.GetTime()
-		return
-	}
 	s.AddCrash(errors.Join(err, errors.New(process.ReadLogTail())))
-}
-
-// recordExit reports whether the process stopped over a full disk, and records that as a restart.
-func (s *faultSet) recordExit(process *devcluster.Process) bool {
-	s.mutex.Lock()
-	exitTime, hasExited := s.exitTimes[process]
-	delete(s.exitTimes, process)
-	s.mutex.Unlock()
-	if hasExited {
-		s.recordFault(history.Fault{Action: scenario.ActionKill, Interval: history.Interval{Start: exitTime}, IsDown: true, IsRestart: true}, process)
-	}
-	return hasExited
 }
