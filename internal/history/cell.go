@@ -11,8 +11,8 @@ import (
 // counts from the end of its millisecond, so that it cannot precede its own cause.
 const ledgerResolution = time.Millisecond
 
-// riseTolerance is by how much a reservation may precede the rise of a limit that caused it, in a cluster that
-// the run did not start. Its ledger and its simulator may have different clocks. A cut gets no more time.
+// riseTolerance is by how much a reservation may precede the rise of a limit that caused it, in a cluster on
+// other hosts. Its ledger and its simulator may have different clocks. A cut gets no more time.
 const riseTolerance = 100 * time.Millisecond
 
 // Cell is everything that a history holds about one cell.
@@ -23,12 +23,14 @@ type Cell struct {
 	ScenarioLimit, TrueLimit Curve
 	// Metered includes the safety share.
 	Metered Curve
-	// Reserved sums, at each time, the tasks' reservations as they were committed at that time.
+	// Reserved sums, at each time, the tasks' reservations as they were planned at that time.
 	Reserved Curve
 	// Transfers are those that the cell sent.
 	Transfers []*Transfer
 
 	reservations []*reservationSpan
+	// committed is Reserved with each transaction in effect only from its commit time.
+	committed Curve
 }
 
 // CellVersion is a cell's record with the commit that wrote it.
@@ -55,7 +57,6 @@ type cellItem struct {
 func (c *checker) assembleCell(items []*cellItem) *Cell {
 	cell := &Cell{Name: items[0].Cell, ScenarioLimit: c.run.limits[items[0].Cell]}
 	var meters []*Meter
-	var deltas []Step
 	for _, item := range items {
 		switch {
 		case item.Version != nil:
@@ -66,21 +67,47 @@ func (c *checker) assembleCell(items []*cellItem) *Cell {
 			cell.Transfers = append(cell.Transfers, item.Transfer)
 		case item.Reservation != nil:
 			cell.reservations = append(cell.reservations, item.Reservation)
-			from, until := item.Reservation.From.Time+ledgerResolution, item.Reservation.Until.Time+ledgerResolution
-			for _, segment := range item.Reservation.Segments {
-				if start, end := max(segment.Start, from), min(segment.End, until); start < end {
-					deltas = append(deltas, Step{start, segment.Load}, Step{end, Load{}.Add(segment.Load, -1)})
-				}
-			}
 		}
 	}
 	slices.SortStableFunc(meters, func(a, b *Meter) int { return cmp.Compare(a.Time, b.Time) })
 	for _, meter := range meters {
 		cell.TrueLimit, cell.Metered = cell.TrueLimit.Append(meter.Time, meter.Limit), cell.Metered.Append(meter.Time, meter.Load)
 	}
-	slices.SortFunc(deltas, func(a, b Step) int { return cmp.Compare(a.Start, b.Start) })
-	cell.Reserved = sumDeltas(nil, deltas)
+	cell.Reserved = sumReservations(cell.reservations, func(position Position) time.Duration { return position.Time + ledgerResolution })
+	commitTimes := computeCommitTimes(cell.reservations)
+	cell.committed = sumReservations(cell.reservations, func(position Position) time.Duration { return commitTimes[position] })
 	return cell
+}
+
+// sumReservations adds up spans. getEffectiveTime returns when a transaction takes effect.
+func sumReservations(spans []*reservationSpan, getEffectiveTime func(Position) time.Duration) Curve {
+	var deltas []Step
+	for _, span := range spans {
+		from, until := getEffectiveTime(span.From), getEffectiveTime(span.Until)
+		for _, segment := range span.Segments {
+			if start, end := max(segment.Start, from), min(segment.End, until); start < end {
+				deltas = append(deltas, Step{start, segment.Load}, Step{end, Load{}.Add(segment.Load, -1)})
+			}
+		}
+	}
+	slices.SortFunc(deltas, func(a, b Step) int { return cmp.Compare(a.Start, b.Start) })
+	return sumDeltas(nil, deltas)
+}
+
+// computeCommitTimes returns the commit time of each transaction that begins or ends a span. Two
+// watchers may date transactions out of order, so each time is capped by those of later sequences.
+func computeCommitTimes(spans []*reservationSpan) map[Position]time.Duration {
+	var positions []Position
+	for _, span := range spans {
+		positions = append(positions, span.From, span.Until)
+	}
+	slices.SortFunc(positions, func(a, b Position) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	times, earliest := map[Position]time.Duration{}, Never
+	for _, position := range positions {
+		earliest = min(earliest, position.getCommitTime())
+		times[position] = earliest
+	}
+	return times
 }
 
 func (c *checker) checkCells(items []*cellItem) {
@@ -110,18 +137,20 @@ func (c *checker) checkLimit(cell *Cell, source string, limit Curve) {
 			formatLoad(excess.Load), source, formatLoad(excess.Limit))
 		break
 	}
-	if c.run.IsShared {
+	if c.run.hasSeparateClocks() {
 		allowed = limit.getTrailingMax(GracePeriod + riseTolerance)
 		for index := range allowed {
 			allowed[index].Start -= riseTolerance
 		}
 	}
-	outages := c.run.getOutages(cell.Versions[0].Shard)
-	for excess := range cell.Reserved.FindExcesses(allowed.SubtractSafety(c.run.Safety), wholeRun) {
-		if at := extendPastOutages(outages, excess.Start); at < excess.End {
-			c.findings.add(RuleReservedOverLimit, at, cell.Name, "tasks reserve %s, but the %s limit leaves them %s",
-				formatLoad(excess.Load), source, formatLoad(excess.Limit))
-			break
+	outages, budget := c.run.getOutages(cell.Versions[0].Shard), allowed.SubtractSafety(c.run.Safety)
+	for _, reserved := range []Curve{cell.Reserved, cell.committed} {
+		for excess := range reserved.FindExcesses(budget, wholeRun) {
+			if at := extendPastOutages(outages, excess.Start); at < excess.End {
+				c.findings.add(RuleReservedOverLimit, at, cell.Name, "tasks reserve %s, but the %s limit leaves them %s",
+					formatLoad(excess.Load), source, formatLoad(excess.Limit))
+				return
+			}
 		}
 	}
 }

@@ -205,14 +205,14 @@ func TestRequeueWithALaterDeadlineIsNoViolation(t *testing.T) {
 func TestCheckAcceptsValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged":                        func(*fixture) {},
-		"reservation ends 5 s after a cut": func(f *fixture) { f.cutLimit(35*second + ledgerResolution) },
+		"reservation ends 5 s after a cut": func(f *fixture) { f.cutLimit(f.job[3].Received - GracePeriod) },
 		"limit rises within the commit's millisecond": func(f *fixture) {
 			f.limits = append(f.limits, &Limits{[]string{"p1-c0"}, Curve{{0, Load{200_000, 200_000}}, {20*second + 999*time.Microsecond, fullLimit}}})
 			f.meters[2].Load = Load{200_000, 200_000}
 		},
 		"cut without a quorum": func(f *fixture) {
 			f.cutLimit(30 * second)
-			f.addKill(29*second, 35*second+ledgerResolution, "server-0", "server-1")
+			f.addKill(29*second, f.job[3].Received-GracePeriod, "server-0", "server-1")
 		},
 		"publication from before the history":  func(f *fixture) { f.others = []Record{{Publications: []Publication{{-7 * second, second, 1}}}} },
 		"read concurrent with a commit is old": func(f *fixture) { f.calls[2] = newCall(MethodGet, 10*second, f.job[0]) },

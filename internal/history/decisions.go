@@ -52,7 +52,9 @@ func (d Decision) isReasonConsistent() bool {
 func (t *taskChecker) checkCause(previous, revision *Revision) {
 	requireCall := func(method Method, change string) {
 		if !slices.ContainsFunc(t.Calls, func(call *Call) bool {
-			return call.Method == method && call.Invoked <= revision.Received && (call.Code == CodeOK || call.Code == CodeUnanswered)
+			// A call that was answered with an earlier revision has had its effect. An approval lasts.
+			isSpent := method != MethodApprove && call.Reply != nil && call.Reply.Revision < revision.Revision
+			return call.Method == method && !isSpent && call.Invoked <= revision.Received && (call.Code == CodeOK || call.Code == CodeUnanswered)
 		}) {
 			t.report(RuleUnrequestedChange, revision.Received, "the task was %s without a %s call", change, method)
 		}
@@ -126,7 +128,7 @@ func (t *taskChecker) checkDeadline() {
 		due := extendPastOutages(t.run.getOutages(revision.Shard), deadline)
 		waitedUntil := t.run.End.Time
 		if index+1 < len(t.Revisions) {
-			waitedUntil = min(waitedUntil, t.Revisions[index+1].getCommitTime())
+			waitedUntil = min(waitedUntil, t.run.getDecisionTime(t.Revisions[index+1].Position))
 		}
 		if waitedUntil > due {
 			t.report(RuleOverdue, deadline, "decision %d (%s) still stood %v after the deadline", revision.Decision.Version, outcome, waitedUntil-deadline)
@@ -135,6 +137,15 @@ func (t *taskChecker) checkDeadline() {
 	}
 }
 
-// getCommitTime returns the ledger time, unless the commit arrived so much later
-// that the ledger's clock was behind or the transaction was slow to commit.
-func (p Position) getCommitTime() time.Duration { return max(p.Time, p.Received-GracePeriod) }
+// getCommitTime returns the time by which the transaction is known to have committed. Ledger time alone says only when it was planned.
+func (p Position) getCommitTime() time.Duration { return max(p.Time, p.Received) }
+
+// getDecisionTime returns the commit time. A failover on a busy host can delay a decision that was
+// planned in time, so within GracePeriod of a server's fault, up to GracePeriod of that delay does not count.
+func (r *Run) getDecisionTime(p Position) time.Duration {
+	hasFault := func(server string) bool { return r.hasFault(server, Interval{p.Time - GracePeriod, p.Received}) }
+	if int(p.Shard) < len(r.Shards) && slices.ContainsFunc(r.Shards[p.Shard], hasFault) {
+		return max(p.Time, p.Received-GracePeriod)
+	}
+	return p.getCommitTime()
+}

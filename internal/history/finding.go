@@ -40,6 +40,7 @@ const (
 	RuleInsufficientCopies  Rule = "P3/insufficient_copies"
 	RuleCheckpointLost      Rule = "P3/checkpoint_lost"
 	RuleSuccessWithoutWork  Rule = "P3/success_without_work"
+	RuleWorkDiscarded       Rule = "P3/work_discarded"
 	RuleOverdue             Rule = "P4/overdue"
 	RuleLedgerTime          Rule = "P4/ledger_time"
 	RuleConflictingReply    Rule = "P5/conflicting_reply"

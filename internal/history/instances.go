@@ -18,6 +18,9 @@ func (t *taskChecker) checkInstances() {
 	for _, revision := range t.Revisions {
 		t.checkEpoch(previous, revision)
 		t.checkPoints(previous, revision)
+		t.checkCommittedOutputs(previous, revision)
+		t.checkEndedJob(previous, revision)
+		t.checkHandoff(previous, revision)
 		if revision.Checkpoint.Version != previous.Checkpoint.Version {
 			t.checkCheckpoint(previous, revision)
 		} else if revision.Checkpoint.OutputCount != previous.Checkpoint.OutputCount {
@@ -157,12 +160,16 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 		t.report(RuleStaleCommit, revision.Received, "the task succeeded, but the instance of epoch %d did not exit with status 0", revision.Epoch)
 	}
 	const roundingTolerance = 20 * time.Millisecond
-	// On separate machines, the recorder's clock may be behind the ledger's, and a new leader's behind the
-	// last one's. A job that its cell saw run for long enough has done its work whatever those clocks say.
-	elapsed := max(revision.Time, revision.Received) - findFirst(t.Revisions, (*Revision).IsStarted).Time
-	if start := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobStarted }); start != nil && exit != nil &&
-		exit.Time <= revision.Received+clockTolerance {
-		elapsed = max(elapsed, exit.Time-start.Time)
+	startTime := findFirst(t.Revisions, (*Revision).IsStarted).Time
+	elapsed := revision.Received - startTime
+	if t.run.hasSeparateClocks() {
+		// The recorder's clock may be behind the ledger's, and a new leader's behind the last one's.
+		// A job that its cell saw run for long enough has done its work whatever those clocks say.
+		elapsed = max(elapsed, revision.Time-startTime)
+		if start := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobStarted }); start != nil && exit != nil &&
+			exit.Time <= revision.Received+clockTolerance {
+			elapsed = max(elapsed, exit.Time-start.Time)
+		}
 	}
 	if t.FirstSubmit != nil && elapsed < t.FirstSubmit.Request.Duration-roundingTolerance {
 		t.report(RuleSuccessWithoutWork, revision.Received, "a job of %v succeeded %v after its start", t.FirstSubmit.Request.Duration, elapsed)

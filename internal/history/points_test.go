@@ -26,6 +26,15 @@ func (f *fixture) discardPoint() {
 	start.Sequence, start.StateDigest = 1, "state-1"
 }
 
+// fenceFirstInstance turns the move into a restart, by making the task pending between its two instances.
+func (f *fixture) fenceFirstInstance() {
+	record := *f.getJob(1)
+	record.Revision, record.State, record.Cell, record.Reservation = 3, StatePending, "", nil
+	f.getJob(2).Revision, f.getJob(3).Revision = 4, 5
+	f.calls[3] = newCall(MethodFinalRead, 61*second, f.job[3])
+	f.job = slices.Insert(f.job, 2, newTaskCommit(19*second, record))
+}
+
 // acknowledgePoint commits the version of the move as a checkpoint with the given holders, while the second instance runs.
 func (f *fixture) acknowledgePoint(holders ...string) {
 	record, finished := *f.getJob(2), f.getJob(3)
@@ -46,6 +55,7 @@ func TestCheckFollowsBranchesOfRecoveryPoints(t *testing.T) {
 			f.discardPoint()
 			finished := &f.getJob(3).Checkpoint
 			finished.OutputCount, finished.NewOutputs = 2, finished.NewOutputs[1:]
+			f.fenceFirstInstance()
 		}, ""},
 		"the point is acknowledged later":           {func(f *fixture) { f.acknowledgePoint("p0-c0", "p0-c1", "p1-c0") }, ""},
 		"the point is acknowledged with two copies": {func(f *fixture) { f.acknowledgePoint("p0-c0", "p1-c0") }, RuleInsufficientCopies},

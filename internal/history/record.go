@@ -38,7 +38,12 @@ type Header struct {
 	BackplaneBitsPerSecond float64 `json:"backplane_bits_per_second"`
 	// IsShared is true if other clients may have used the cluster. Their tasks count toward P2 only.
 	IsShared bool `json:"is_shared,omitempty"`
+	// IsLocal is true if a shared cluster ran on the recorder's host.
+	IsLocal bool `json:"is_local,omitempty"`
 }
+
+// hasSeparateClocks reports whether the recorder, the servers and the simulator may have run on different hosts.
+func (h *Header) hasSeparateClocks() bool { return h.IsShared && !h.IsLocal }
 
 // End closes a complete history.
 type End struct {

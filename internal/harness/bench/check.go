@@ -59,6 +59,7 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 	}
 	safety := history.Load{Power: int64(math.Round(1000 * cells[0].SafetyPowerWatts)), Heat: int64(math.Round(1000 * cells[0].SafetyHeatWatts))}
 	header := history.Header{StartTime: c.StartTime, Shards: make([][]string, len(present.Sequences)), Safety: safety, IsShared: r.ConfigPath != ""}
+	header.IsLocal = recording.IsLocalCluster(r.cluster.Config)
 	for shard := range header.Shards {
 		header.Shards[shard] = r.cluster.Config.Endpoints
 	}

@@ -110,7 +110,7 @@ func (r *run) startRecording(ctx context.Context, group *sync.WaitGroup) error {
 		return err
 	}
 	r.Writer, err = history.Create(filepath.Join(r.OutputDirectory, report.HistoryFileName), history.Header{
-		StartTime: r.StartTime, Shards: r.shards, IsShared: r.ConfigPath != "",
+		StartTime: r.StartTime, Shards: r.shards, IsShared: r.ConfigPath != "", IsLocal: recording.IsLocalCluster(r.cluster.Config),
 		Safety:            history.Load{Power: scenario.ToMilliwatts(fleet.SafetyPowerWatts), Heat: scenario.ToMilliwatts(fleet.SafetyHeatWatts)},
 		ApprovalThreshold: scenario.ToMilliwatts(fleet.ApprovalThresholdWatts), BackplaneBitsPerSecond: fleet.BackplaneBitsPerSecond,
 	})

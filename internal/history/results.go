@@ -1,0 +1,33 @@
+package history
+
+import "slices"
+
+// checkCommittedOutputs checks that a checkpoint lists the same outputs in each of its revisions (P3).
+func (t *taskChecker) checkCommittedOutputs(previous, revision *Revision) {
+	old, current := previous.Checkpoint, revision.Checkpoint
+	if old.Version == current.Version && !slices.Equal(old.NewOutputs, current.NewOutputs) {
+		t.report(RuleOutputMismatch, revision.Received, "the outputs of checkpoint %v changed from %v to %v", current.Version, old.NewOutputs, current.NewOutputs)
+	}
+}
+
+// checkEndedJob checks that only a fault restarts or rejects a job that has exited with status 0 (P3).
+// The report of an exit races with the ledger's decisions, so it has GracePeriod to commit.
+func (t *taskChecker) checkEndedJob(previous, revision *Revision) {
+	isDiscarded := revision.Epoch != previous.Epoch || revision.State == StatePending || revision.State == StateRejected
+	if !previous.IsStarted() || !isDiscarded || revision.State == StateCancelled {
+		return
+	}
+	exit := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobExited && event.Epoch == previous.Epoch })
+	if exit != nil && exit.ExitCode == 0 && exit.Time+GracePeriod < revision.Time && !t.isDisturbed(Interval{t.Revisions[0].Time, revision.Received}) {
+		t.report(RuleWorkDiscarded, revision.Received, "the task became %s under epoch %d, %v after the instance of epoch %d had exited with status 0",
+			revision.State, revision.Epoch, revision.Time-exit.Time, previous.Epoch)
+	}
+}
+
+// checkHandoff checks that a move fences its source only with a version that the source saved for it (P3).
+func (t *taskChecker) checkHandoff(previous, revision *Revision) {
+	isTransfer := previous.IsStarted() && revision.IsStarted() && revision.Cell != previous.Cell
+	if version := revision.GetResumePoint().Version; isTransfer && !previous.GetResumePoint().precedes(version) {
+		t.report(RuleWorkDiscarded, revision.Received, "the job moved from %s to %s with the old version %v, expected a final one", previous.Cell, revision.Cell, version)
+	}
+}
