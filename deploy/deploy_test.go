@@ -7,13 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	analyzer, err := exec.LookPath("systemd-analyze")
-	if err != nil {
-		t.Skip("systemd-analyze is not on PATH")
-	}
+	sandboxtest.SkipIfUnavailable(t, err)
 	for _, name := range []string{"umbra-server.service", "umbra-agent.service"} {
 		unit, err := os.ReadFile(name)
 		if err != nil {

@@ -46,7 +46,7 @@ func requireLines(t *testing.T, output string, expectedLines []string) {
 }
 
 func TestTutorialsAndExamplesRunTwiceInARow(t *testing.T) {
-	require.ManyCores(t)
+	sandboxtest.RequireManyCores(t)
 	t.Parallel()
 	root := require.Value(filepath.Abs(".."))
 	for page, program := range map[string]string{

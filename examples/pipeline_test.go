@@ -12,6 +12,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 const mosaicTileCount = 200
@@ -51,7 +52,7 @@ func (c testCluster) waitForTiles(minCount int) (succeeded []*umbrav1.Task) {
 }
 
 func TestMosaicPipelineMatchesALocalRunAfterALeaderCrashAndADrain(t *testing.T) {
-	require.ManyCores(t)
+	sandboxtest.RequireManyCores(t)
 	t.Parallel()
 	cluster, directory := startCluster(t), t.TempDir()
 	program, archive := filepath.Join(directory, "mosaic"), filepath.Join(directory, "mosaic.tar")

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func TestCaptureDuringDirectWriteCachesNoStaleChunk(t *testing.T) {
@@ -17,7 +19,7 @@ func TestCaptureDuringDirectWriteCachesNoStaleChunk(t *testing.T) {
 	path := filepath.Join(source.directory, "state")
 	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
 	if err != nil {
-		t.Skipf("the file system lacks O_DIRECT: %v", err)
+		sandboxtest.SkipIfUnavailable(t, fmt.Errorf("the file system lacks O_DIRECT: %w", err))
 	}
 	defer file.Close()
 	aligned := require.Value(unix.Mmap(-1, 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))

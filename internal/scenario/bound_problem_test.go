@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 // findSolverPython returns UMBRA_HIGHS_PYTHON, or else python3 if that has HiGHS. Otherwise it skips the test.
@@ -17,8 +19,8 @@ func findSolverPython(t *testing.T) string {
 	if python := os.Getenv("UMBRA_HIGHS_PYTHON"); python != "" {
 		return python
 	}
-	if exec.CommandContext(t.Context(), "python3", "-c", "import highspy, numpy").Run() != nil {
-		t.Skip("python3 lacks highspy or numpy, and UMBRA_HIGHS_PYTHON is not set")
+	if err := exec.CommandContext(t.Context(), "python3", "-c", "import highspy, numpy").Run(); err != nil {
+		sandboxtest.SkipIfUnavailable(t, fmt.Errorf("python3 lacks highspy or numpy, and UMBRA_HIGHS_PYTHON is not set: %w", err))
 	}
 	return "python3"
 }

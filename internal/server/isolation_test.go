@@ -54,9 +54,17 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 		require.Value(tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index), Spec: newLargeSpec()}, token))
 		require.Value(c.tenant.Submit(ctx, strconv.Itoa(index), newLargeSpec()))
 	}
+	// Under the race detector, a page may outlast shardclient.QuorumTimeout. That error is retryable, and says nothing about the budget.
+	listTasks := func() (page *umbrav1.ListTasksResponse, err error) {
+		require.WaitUntil(t, "the shard answers", func() bool {
+			page, err = tasks.ListTasks(ctx, request, token)
+			return status.Code(err) != codes.Unavailable
+		})
+		return page, err
+	}
 	// Responses that were read hold nothing.
 	for range 2 * gateway.MaxShareBytes / pageBytes {
-		if page := require.Value(tasks.ListTasks(ctx, request, token)); page.NextPageToken == "" {
+		if page := require.Value(listTasks()); page.NextPageToken == "" {
 			t.Fatalf("one page has all %d named tasks, expected it to end at %d bytes", len(page.Tasks), pageBytes)
 		}
 	}
@@ -71,8 +79,13 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 		requireCode(t, codes.OK, stream.SendMsg(request))
 		require.Value(stream.Header())
 	}
-	requireCode(t, codes.ResourceExhausted, getError(tasks.ListTasks(ctx, request, token)))
-	if body := stalled.callJSON(ctx, umbrav1.TaskService_ListTasks_FullMethodName, false, "{}"); !strings.Contains(body, "resource_exhausted") {
+	requireCode(t, codes.ResourceExhausted, getError(listTasks()))
+	var body string
+	require.WaitUntil(t, "the shard answers", func() bool {
+		body = stalled.callJSON(ctx, umbrav1.TaskService_ListTasks_FullMethodName, false, "{}")
+		return !strings.Contains(body, `"unavailable"`)
+	})
+	if !strings.Contains(body, "resource_exhausted") {
 		t.Errorf("JSON response = %.200s, expected resource_exhausted", body)
 	}
 	require.Value(c.tenant.Tasks.ListTasks(ctx, request))

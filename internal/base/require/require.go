@@ -2,7 +2,6 @@
 package require
 
 import (
-	"runtime"
 	"testing"
 	"time"
 )
@@ -38,14 +37,5 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timed out waiting until %s", description)
 		}
 		time.Sleep(interval)
-	}
-}
-
-// ManyCores skips a test that keeps several cores busy, on a host that has fewer than minCoreCount.
-func ManyCores(t testing.TB) {
-	t.Helper()
-	const minCoreCount = 8
-	if runtime.NumCPU() < minCoreCount {
-		t.Skipf("the host has %d cores, and the test needs %d", runtime.NumCPU(), minCoreCount)
 	}
 }

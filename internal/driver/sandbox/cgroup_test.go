@@ -5,13 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 // The supervisor usually kills a job before the kernel does, so the tests of violations pass without a cgroup.
 func TestKernelLimitsMemoryInDelegatedCgroup(t *testing.T) {
-	if err := CheckCgroups(); err != nil {
-		t.Skip(err)
-	}
+	sandboxtest.SkipIfUnavailable(t, CheckCgroups())
 	const memoryBytes = 32 << 20
 	p := startProgram(t, "hold()", memoryBytes, 1<<20)
 	_, path, _ := strings.Cut(readText(fmt.Sprintf("/proc/%d/cgroup", p.supervisor.Process.Pid)), "0::")

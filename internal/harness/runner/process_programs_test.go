@@ -68,8 +68,18 @@ func (p program) runOnHost(t *testing.T, inputDirectory string) *programResult {
 	return &programResult{output: require.Value(os.ReadFile(filepath.Join(command.Dir, programOutput))), instanceCount: 1}
 }
 
+// All jobs are suspended, with no cell to move to, so the first cell still has its jobs when it degrades.
 func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
-	require.ManyCores(t)
+	compareProcessProgramsWithHost(t, "p0", "p1", "p2")
+}
+
+func TestRealProgramsInProcessModeMoveWhileSuspended(t *testing.T) {
+	compareProcessProgramsWithHost(t, "p0-c0")
+}
+
+// compareProcessProgramsWithHost cuts the power of cutTargets for 2 s, and then degrades, kills and wipes one cell each.
+func compareProcessProgramsWithHost(t *testing.T, cutTargets ...string) {
+	sandboxtest.RequireManyCores(t)
 	t.Parallel()
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
@@ -82,8 +92,7 @@ func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
 		serverCount: 1, endSeconds: timeoutSeconds, inputDirectory: inputDirectory,
 		starts: []programStart{{0, "p0-c0"}, {2, "p1-c0"}, {4, "p2-c0"}},
 		events: []scenario.Event{
-			// All jobs are suspended, with no cell to move to. Then the first cell's are evacuated, the second's restart after a kill, and the third's lose their disk.
-			newPowerStep(8, 0.1, "p0", "p1", "p2"), newPowerStep(10, 1, "p0", "p1", "p2"),
+			newPowerStep(8, 0.1, cutTargets...), newPowerStep(10, 1, cutTargets...),
 			&scenario.Degrade{Header: atSecond(20), Cell: "p0-c0", FailAfterSeconds: new(8.0)},
 			newFault(24, kill, "p1-c0", 1), newFault(28, wipe, "p2-c0", 0),
 		},

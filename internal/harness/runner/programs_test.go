@@ -244,7 +244,7 @@ func expectSameOutputs(t *testing.T, p program, undisturbed *programResult, dist
 }
 
 func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
-	require.ManyCores(t)
+	sandboxtest.RequireManyCores(t)
 	t.Parallel()
 	programRun{
 		serverCount: 3, endSeconds: timeoutSeconds,

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 func openConnectionPair(t *testing.T) (local *orderedConn, remote net.Conn) {
@@ -31,8 +34,11 @@ func openConnectionPair(t *testing.T) (local *orderedConn, remote net.Conn) {
 
 func TestDuplicatesAreOrderedBoundedAndReleased(t *testing.T) {
 	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil || limit.Cur < minDescriptorLimit {
-		t.Skipf("descriptor limit = %d (error %v), expected at least %d", limit.Cur, err, minDescriptorLimit)
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	if limit.Cur < minDescriptorLimit {
+		sandboxtest.SkipIfUnavailable(t, fmt.Errorf("descriptor limit = %d, expected at least %d", limit.Cur, minDescriptorLimit))
 	}
 	singleDescriptor := descriptorRange{start: clientDescriptors.end + 1, end: clientDescriptors.end}
 	raw, rawRemote := openConnectionPair(t)
