@@ -68,7 +68,8 @@ func (p *Process) GetLogPath() string { return filepath.Join(p.cluster.logDirect
 // FindProcessID returns 0 if the process is not running. It identifies a process
 // that another program started by its fault socket, never by a stored ID, which may have been reused.
 func (p *Process) FindProcessID() int {
-	if running := p.child.Load(); running != nil {
+	running := p.child.Load()
+	if running != nil {
 		select {
 		case <-running.exited:
 		default:
@@ -76,6 +77,9 @@ func (p *Process) FindProcessID() int {
 		}
 	}
 	processID, _ := p.GetController().FindProcessID()
+	if running != nil && processID == running.processID {
+		return 0 // A fork of the dead process holds its listener until it reaches exec.
+	}
 	return processID
 }
 
