@@ -68,23 +68,20 @@ func (p program) runOnHost(t *testing.T, inputDirectory string) *programResult {
 	return &programResult{output: require.Value(os.ReadFile(filepath.Join(command.Dir, programOutput))), instanceCount: 1}
 }
 
-// All jobs are suspended, with no cell to move to, so the first cell still has its jobs when it degrades.
 func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
-	compareProcessProgramsWithHost(t, "p0", "p1", "p2")
-}
-
-func TestRealProgramsInProcessModeMoveWhileSuspended(t *testing.T) {
-	compareProcessProgramsWithHost(t, "p0-c0")
+	sandboxtest.RequireManyCores(t)
+	t.Parallel()
+	acquireSlot(t, getFaultRunSlots())
+	// With no cell to move to, the first cell still has its jobs when it degrades.
+	t.Run("evacuated", func(t *testing.T) { compareProcessProgramsWithHost(t, "p0", "p1", "p2") })
+	t.Run("moved_while_suspended", func(t *testing.T) { compareProcessProgramsWithHost(t, "p0-c0") })
 }
 
 // compareProcessProgramsWithHost cuts the power of cutTargets for 2 s, and then degrades, kills and wipes one cell each.
 func compareProcessProgramsWithHost(t *testing.T, cutTargets ...string) {
-	sandboxtest.RequireManyCores(t)
-	t.Parallel()
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))
-	acquireSlot(t, getFaultRunSlots())
 	inputDirectory := t.TempDir()
 	require.NoError(t, osexec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", inputDirectory, "./testdata/programs/"+compiledProgram).Run())
 

@@ -36,9 +36,10 @@ func TestRejectionsCommitBeforeTheirDeadlinesAcrossAFailover(t *testing.T) {
 				f.waitUntil(time.Minute, "every task needs approval", func() bool { return f.shard.approvalThreshold > 0 })
 				var requests []*request
 				for index := range taskCount {
-					requests = append(requests, f.submitJobs(1, time.Second, 4*time.Second+time.Duration(index)*deadlineInterval)...)
+					requests = append(requests, f.submitJobs(1, time.Millisecond, 4*time.Second+time.Duration(index)*deadlineInterval)...)
 				}
-				f.runFor(2 * time.Second)
+				f.runFor(4 * time.Second)
+				f.require(len(f.shard.liveTasks) > 0, "no task waits at the fault")
 
 				injectFault(f, f.findLeader(0).server)
 

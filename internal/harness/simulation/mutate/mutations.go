@@ -39,6 +39,9 @@ func listMutations() []mutation {
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},
+		{name: "rejection-margin", edits: []edit{
+			{"planner/lifecycle/work.go", "RejectionMargin = 3_000", "RejectionMargin = 200"},
+		}},
 		{name: "restart-rule", edits: []edit{
 			{"consensus/node.go", "state: RecoveryProbing,", "state: RecoveryActive,"},
 		}},
@@ -70,7 +73,7 @@ func listMutations() []mutation {
 			{"planner/calls.go", "if key.id == 0 || finished.Status", "if true || finished.Status"},
 		}},
 		{name: "approval-after-requeue", edits: []edit{
-			{"planner/admission.go", "<= threshold || task.Approved {", "<= threshold || task.Approved || task.RequeueCount > 0 {"},
+			{"planner/lost_changes.go", "<= threshold || task.Approved {", "<= threshold || task.Approved || task.RequeueCount > 0 {"},
 		}},
 		{name: "discarding-old-history", edits: []edit{
 			{"consensus/recovery.go", "|| !n.isIdle() ||", "|| !n.isIdle() || n.last.Index > 0 ||"},
