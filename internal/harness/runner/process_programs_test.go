@@ -73,12 +73,14 @@ func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
 	t.Parallel()
 	acquireSlot(t, getFaultRunSlots())
 	// With no cell to move to, the first cell still has its jobs when it degrades.
-	t.Run("evacuated", func(t *testing.T) { compareProcessProgramsWithHost(t, "p0", "p1", "p2") })
-	t.Run("moved_while_suspended", func(t *testing.T) { compareProcessProgramsWithHost(t, "p0-c0") })
+	t.Run("evacuated", func(t *testing.T) { compareProcessProgramsWithHost(t, 1, []string{"p0", "p1", "p2"}) })
+	t.Run("moved_while_suspended", func(t *testing.T) {
+		compareProcessProgramsWithHost(t, 3, []string{"p0-c0"}, newFault(30, kill, leader, 1))
+	})
 }
 
 // compareProcessProgramsWithHost cuts the power of cutTargets for 2 s, and then degrades, kills and wipes one cell each.
-func compareProcessProgramsWithHost(t *testing.T, cutTargets ...string) {
+func compareProcessProgramsWithHost(t *testing.T, serverCount int, cutTargets []string, laterFaults ...scenario.Event) {
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))
@@ -86,13 +88,13 @@ func compareProcessProgramsWithHost(t *testing.T, cutTargets ...string) {
 	require.NoError(t, osexec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", inputDirectory, "./testdata/programs/"+compiledProgram).Run())
 
 	results := programRun{
-		serverCount: 1, endSeconds: timeoutSeconds, inputDirectory: inputDirectory,
+		serverCount: serverCount, endSeconds: timeoutSeconds, inputDirectory: inputDirectory,
 		starts: []programStart{{0, "p0-c0"}, {2, "p1-c0"}, {4, "p2-c0"}},
-		events: []scenario.Event{
+		events: append([]scenario.Event{
 			newPowerStep(8, 0.1, cutTargets...), newPowerStep(10, 1, cutTargets...),
 			&scenario.Degrade{Header: atSecond(20), Cell: "p0-c0", FailAfterSeconds: new(8.0)},
 			newFault(24, kill, "p1-c0", 1), newFault(28, wipe, "p2-c0", 0),
-		},
+		}, laterFaults...),
 	}.play(t)
 
 	for _, p := range listProcessPrograms() {
