@@ -116,6 +116,7 @@ These describe the commits that they name.
 | The first complete commit | [baseline](baseline.md) |
 | The tuned planner against that baseline | [alternating-runs](alternating-runs.md) |
 | What the fault runs found | [fault-runs](fault-runs.md) |
+| Checks that had been weakened | [weakened-checks](weakened-checks.md) |
 | Latency during background work | [tails](tails.md) |
 | The tail of a wave with stateful jobs | [stateful-tail](stateful-tail.md) |
 | 64,000 cells on 15 servers | [scale-out](scale-out.md) |

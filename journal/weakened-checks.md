@@ -13,7 +13,7 @@ The runs below shared 20 cores with other work, at load averages of 100 to 290.
 | Process mode got a longer run of its own (b28178c) | Stays. The shared run degraded a cell 4 s after starting its engines, and accepted one restore in three tasks; this one requires one of every task, and compares with the host. The shared run's three servers and its kill of the leader are back in `moved_while_suspended`. |
 | Corruption no longer overlapped a rollback and full and slow disks (8fee7e5) | The original was wrong: it could destroy a platform and a further cell at once, which may hold all three copies. Two runs have the overlap, one for a platform and one for two cells. The runs that the same commit made optional are all in CI again. |
 
-At a load of 260, both variants of process mode failed once, with right outputs and no violation: a save took 12 s, so some jobs had no image at their fault.
+The restored variant passed 7 of 8 runs, and the other 2 of 4. Each failure had right outputs and no violation: at a load of 260, jobs were paused for 9 to 14 s, so some jobs had no image at their fault.
 Another run failed on the fault socket of a wiped agent that was never restarted. The probable cause is a fork that still held the dead agent's listener, so that
 the runner took the agent for running. It now ignores such a listener (`TestExitedProcessIsNotFoundThroughItsSurvivingListener`).
 
