@@ -158,7 +158,9 @@ func (e *engine) thaw() {
 }
 
 func (e *engine) getStatus() (isRequested, isQuiescent bool) {
-	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0 || len(e.stoppedIDs) > 0
+	// A process acts on SIGSTOP only when it leaves the kernel.
+	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0 ||
+		len(e.stoppedIDs) > 0 && !slices.ContainsFunc(e.stoppedIDs, hasRunningThread)
 }
 
 // stopLaunch stops the launcher and its children, since an engine takes no call while it starts, and a restore takes seconds.
