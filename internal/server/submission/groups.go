@@ -107,7 +107,10 @@ func (r *Router) submitGroup(ctx context.Context, members []*Entry) {
 		if len(pending) == 0 {
 			break
 		}
+		// An owner that is being restored must not refuse a dependency and then decide its dependent.
+		isSearched := !slices.ContainsFunc(pending, func(entry *Entry) bool { return !entry.isSearched })
 		for _, entry := range pending {
+			entry.isSearched = isSearched
 			entry.followPointer()
 		}
 		r.executeSubmissions(ctx, r.LoadView(), slices.Clone(pending), IgnoreFinished)

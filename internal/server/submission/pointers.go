@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -79,7 +78,7 @@ func (r *Router) queryHome(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 // ImportPageSize is small because every shard sends a page to the home's queue at the same time.
 const ImportPageSize = 250
 
-// submitAfterSearch runs again the submissions that their home refused because it is being restored.
+// submitAfterSearch routes again the submissions that their home or their owner refused because it is being restored.
 func (r *Router) submitAfterSearch(ctx context.Context, current *directory.View, submissions []*Entry, finish FinishFunc) {
 	if len(submissions) == 0 {
 		return
@@ -90,13 +89,13 @@ func (r *Router) submitAfterSearch(ctx context.Context, current *directory.View,
 	}
 	err := r.searchShards(ctx, current, keys)
 	for _, entry := range submissions {
-		entry.Command, entry.Err = proto.CloneOf(entry.Command), err
-		entry.Command.MayHaveOtherOwner = false
+		entry.Command, entry.Err = copyWithoutRoute(entry.Command), err
+		entry.isSearched = err == nil
 	}
 	if err != nil {
 		finish(submissions)
 	} else {
-		r.executeSubmissions(ctx, current, submissions, finish)
+		r.SubmitToHomes(ctx, submissions, finish)
 	}
 }
 

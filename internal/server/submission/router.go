@@ -45,6 +45,8 @@ type Entry struct {
 	Home        uint32
 	Task        *ledgerpb.Task
 	Err         error
+	// isSearched is set once every shard has been searched for the request ID.
+	isSearched bool
 }
 
 // FinishFunc gets submissions that have their task or their error. Calls may be concurrent.
@@ -61,6 +63,9 @@ func (r *Router) SubmitToHomes(ctx context.Context, submissions []*Entry, finish
 		entry.destination = current.FindHomes(entry.Command.Tenant, entry.Command.RequestId)
 		entry.Home = entry.destination.Current
 		r.routeSubmission(current, entry.Command, entry.Home)
+		if entry.isSearched {
+			entry.Command.MayHaveOtherOwner = false
+		}
 	}
 	r.executeSubmissions(ctx, current, submissions, finish)
 }
@@ -145,6 +150,8 @@ func (r *Router) decideBatch(ctx context.Context, current *directory.View, batch
 func (e *Entry) followPointer() {
 	e.Command = copyWithoutRoute(e.Command)
 	e.Command.HasOwner, e.Command.Ownership = true, ledger.GetOwnership(e.Task)
+	// An owner that is being restored may have lost the fence of a transfer.
+	e.Command.MayHaveOtherOwner = !e.isSearched
 	e.destination = directory.Homes{Current: e.Task.OwnerShard, Previous: e.Task.OwnerShard}
 }
 
