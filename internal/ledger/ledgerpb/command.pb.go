@@ -146,6 +146,8 @@ type Command struct {
 	TaskCall *TaskCall `protobuf:"bytes,32,opt,name=task_call,json=taskCall,proto3" json:"task_call,omitempty"`
 	// With set_quota, the tenant's tasks that are not critical lose their reservations until it is within the power and the work of this.
 	ReclaimTo *Quota `protobuf:"bytes,120,opt,name=reclaim_to,json=reclaimTo,proto3" json:"reclaim_to,omitempty"`
+	// The slack of the tasks that need reclaim_to, in milliseconds. While it suffices, jobs only begin to save their state, and the sender repeats the command.
+	ReclaimSlack int64 `protobuf:"varint,121,opt,name=reclaim_slack,json=reclaimSlack,proto3" json:"reclaim_slack,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -230,6 +232,13 @@ func (x *Command) GetReclaimTo() *Quota {
 		return x.ReclaimTo
 	}
 	return nil
+}
+
+func (x *Command) GetReclaimSlack() int64 {
+	if x != nil {
+		return x.ReclaimSlack
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1654,9 +1663,12 @@ type QuotaUse struct {
 	// For how much longer it holds the quota, or would hold it.
 	Duration int64 `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
 	// A waiter's position in the queue: by descending priority, and then by ascending rank.
-	Priority      v1.Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
-	Rank          int64       `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`
-	HasStarted    bool        `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	Priority v1.Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	Rank     int64       `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`
+	// It has started, and was not stopped to free its quota.
+	HasStarted bool `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	// The milliseconds until a waiter expires.
+	Slack         int64 `protobuf:"varint,7,opt,name=slack,proto3" json:"slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1743,13 @@ func (x *QuotaUse) GetHasStarted() bool {
 		return x.HasStarted
 	}
 	return false
+}
+
+func (x *QuotaUse) GetSlack() int64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
 }
 
 // Result is the answer to a command.
@@ -1825,14 +1844,14 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xf2\n" +
-	"\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\x97\v\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
 	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x122\n" +
 	"\n" +
-	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x125\n" +
+	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x12#\n" +
+	"\rreclaim_slack\x18y \x01(\x03R\freclaimSlack\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -1940,7 +1959,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xb5\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xcb\x01\n" +
 	"\bQuotaUse\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +
@@ -1948,7 +1967,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\bpriority\x18\x04 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12\x12\n" +
 	"\x04rank\x18\x05 \x01(\x03R\x04rank\x12\x1f\n" +
 	"\vhas_started\x18\x06 \x01(\bR\n" +
-	"hasStarted\"\xe9\x01\n" +
+	"hasStarted\x12\x14\n" +
+	"\x05slack\x18\a \x01(\x03R\x05slack\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

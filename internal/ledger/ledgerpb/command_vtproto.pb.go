@@ -59,6 +59,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ReclaimSlack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimSlack))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ReclaimTo != nil {
 		size, err := m.ReclaimTo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1642,6 +1649,11 @@ func (m *QuotaUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slack))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HasStarted {
 		i--
 		if m.HasStarted {
@@ -1790,6 +1802,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ReclaimTo != nil {
 		l = m.ReclaimTo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReclaimSlack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimSlack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2500,6 +2515,9 @@ func (m *QuotaUse) SizeVT() (n int) {
 	}
 	if m.HasStarted {
 		n += 2
+	}
+	if m.Slack != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3515,6 +3533,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimSlack", wireType)
+			}
+			m.ReclaimSlack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimSlack |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5939,6 +5976,25 @@ func (m *QuotaUse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStarted = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slack", wireType)
+			}
+			m.Slack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slack |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
