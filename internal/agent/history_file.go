@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 const (
 	// historyFileName has a length-delimited SessionRequest for each cell, with its shard and its core.Cell.ExportHistory.
+	// The SHA-256 of those follows.
 	historyFileName     = "history-v1"
 	historySaveInterval = 10 * time.Second
 )
@@ -41,7 +43,7 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	var content bytes.Buffer
 	for _, c := range a.cells {
 		c.mutex.Lock()
-		c.core.RecordShardCellCount(c.session.shardCellCount.Load())
+		c.core.RecordShardCellCount(c.session.shardCellCount.Load(), c.session.cellCountTime.Load())
 		report := &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: c.core.ExportHistory()}}
 		c.mutex.Unlock()
 		if _, err := protodelim.MarshalTo(&content, &agentpb.SessionRequest{Shard: c.session.shard, Reports: []*agentpb.NumberedReport{{Report: report}}}); err != nil {
@@ -52,7 +54,7 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	if digest == *savedDigest {
 		return nil
 	}
-	err := durable.WriteFile(filepath.Join(a.DataDirectory, historyFileName), content.Bytes(), 0o600)
+	err := durable.WriteFile(filepath.Join(a.DataDirectory, historyFileName), append(content.Bytes(), digest[:]...), 0o600)
 	if err == nil {
 		*savedDigest = digest
 	}
@@ -66,7 +68,14 @@ func (a *agent) loadHistory() error {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	for reader := bytes.NewReader(content); err == nil && reader.Len() > 0; {
+	if err != nil {
+		return err
+	}
+	length := max(0, len(content)-sha256.Size)
+	if digest := sha256.Sum256(content[:length]); !bytes.Equal(digest[:], content[length:]) {
+		return fmt.Errorf("%s does not match its checksum", path)
+	}
+	for reader := bytes.NewReader(content[:length]); err == nil && reader.Len() > 0; {
 		entry := &agentpb.SessionRequest{}
 		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, entry)
 		for _, numbered := range entry.Reports {

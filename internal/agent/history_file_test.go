@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -32,5 +34,25 @@ func TestHistoryOutlastsARestart(t *testing.T) {
 	}
 	if actual := second.cells[0].core.ExportHistory(); !proto.Equal(actual, expected) {
 		t.Errorf("history = %v, expected %v", actual, expected)
+	}
+}
+
+func TestCorruptHistoryIsNotLoaded(t *testing.T) {
+	c := &cell{name: "p0-c0", session: &session{}, core: core.NewCell(core.Config{}, nil)}
+	a := &agent{Config: Config{DataDirectory: t.TempDir()}, cells: []*cell{c}, cellsByName: map[string]*cell{c.name: c}}
+	c.core.ImportHistory(&ledgerpb.InventoryReport{Notices: []*ledgerpb.TaskNotice{{TaskId: 1, Amendment: &ledgerpb.Amendment{Deadline: 1}}}})
+	require.NoError(t, a.saveHistory(new([32]byte)))
+	c.core.ImportHistory(nil)
+	path := filepath.Join(a.DataDirectory, historyFileName)
+	content := require.Value(os.ReadFile(path))
+
+	for index := range content {
+		content[index] ^= 0x40
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		content[index] ^= 0x40
+
+		if err := a.loadHistory(); err == nil || len(c.core.ExportHistory().Notices) > 0 {
+			t.Fatalf("after a flip in byte %d: error = %v and history = %v, expected an error and no notice", index, err, c.core.ExportHistory())
+		}
 	}
 }

@@ -55,6 +55,8 @@ type session struct {
 	sentAt atomic.Int64
 	// shardCellCount is that of the last response.
 	shardCellCount atomic.Uint32
+	// cellCountTime is the ledger time of the first response with that count.
+	cellCountTime atomic.Int64
 
 	mutex   sync.Mutex
 	reports []*agentpb.NumberedReport
@@ -145,7 +147,7 @@ func (s *session) run() {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
 				c.applyInput(func(now int64) {
-					c.core.RecordShardCellCount(s.shardCellCount.Load())
+					c.core.RecordShardCellCount(s.shardCellCount.Load(), s.cellCountTime.Load())
 					c.core.EndSession(now)
 				})
 			}
@@ -195,7 +197,10 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		s.isRelayed = s.isRelayed || response.IsRelayed
 		if response.LedgerTime != 0 {
 			s.clock.limitOffset(response.LedgerTime - openedAt)
-			s.shardCellCount.Store(response.ShardCellCount)
+			if response.ShardCellCount != s.shardCellCount.Load() {
+				s.cellCountTime.Store(response.LedgerTime)
+				s.shardCellCount.Store(response.ShardCellCount)
+			}
 			if !s.isConnected && !slices.Contains(s.agent.Credentials.Bundle().ServerAddresses, address) {
 				s.agent.renewalDue.Notify()
 			}

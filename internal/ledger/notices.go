@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"hash/fnv"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,6 +13,9 @@ import (
 
 // MaxNoticesPerCell is the number of notices that a cell keeps. It discards the oldest.
 const MaxNoticesPerCell = 1 << 15
+
+// NoticePrefix precedes a task's id and request digest in the key of a setting, until a restore finishes. The value is a TaskNotices.
+const NoticePrefix = "restore/notices/"
 
 // DigestRequest returns TaskNotice.RequestDigest for task.
 func DigestRequest(task *ledgerpb.Task) uint64 {
@@ -20,22 +26,81 @@ func DigestRequest(task *ledgerpb.Task) uint64 {
 
 // MakeNotice returns the notice of the transaction with sequence, which replaces old or nil with task. It is nil without a cancellation, an update or a requeue.
 func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice {
-	newNotice := func(amendment *ledgerpb.Amendment) *ledgerpb.TaskNotice {
-		return &ledgerpb.TaskNotice{TaskId: task.Id, RequestDigest: DigestRequest(task), Sequence: sequence, Amendment: amendment}
+	spec := task.Spec
+	isCancellation, isRequeue := task.Status == ledgerpb.Status_STATUS_CANCELLED, old == nil && task.RequeueCount > 0
+	isUpdate := old != nil && spec.GetOriginal() != nil && old.Spec.GetRevision() != spec.Revision && !proto.Equal(GetAmendment(old.Spec), GetAmendment(spec))
+	if !isCancellation && !isRequeue && !isUpdate {
+		return nil
 	}
-	switch spec := task.Spec; {
-	case task.Status == ledgerpb.Status_STATUS_CANCELLED:
-		notice := newNotice(nil)
+	notice := &ledgerpb.TaskNotice{TaskId: task.Id, RequestDigest: DigestRequest(task), Sequence: sequence, RequeueCount: task.RequeueCount}
+	if !isCancellation {
+		notice.Amendment = GetAmendment(spec)
+	} else if spec.GetOriginal() != nil {
+		notice.FinalAmendment = GetAmendment(spec)
+	}
+	if isCancellation || isRequeue {
+		notice.Epoch = task.Epoch
 		if content := task.Checkpoint.GetContent(); content != nil {
 			notice.LastVersion = &ledgerpb.Content{Epoch: content.Epoch, Sequence: content.Sequence}
 		}
-		return notice
-	case old == nil && task.RequeueCount > 0:
-		notice := newNotice(GetAmendment(spec))
-		notice.Requeue = &ledgerpb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, LastProducerId: FindLastProducerID(spec)}
-		return notice
-	case old != nil && spec.GetOriginal() != nil && old.Spec.GetRevision() != spec.Revision && !proto.Equal(GetAmendment(old.Spec), GetAmendment(spec)):
-		return newNotice(GetAmendment(spec))
 	}
-	return nil
+	if isRequeue {
+		notice.Requeue = &ledgerpb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, LastProducerId: FindLastProducerID(spec)}
+		if notice.LastVersion != nil {
+			notice.LastVersion.StateTree = task.Checkpoint.Content.StateTree
+		}
+		if IsStarted(task) {
+			notice.Epoch--
+		}
+	}
+	return notice
+}
+
+// DecodeNotices returns the value of setting, which is nil or has NoticePrefix.
+func DecodeNotices(setting *ledgerpb.Setting) []*ledgerpb.TaskNotice {
+	recorded := &ledgerpb.TaskNotices{}
+	_ = proto.Unmarshal(setting.GetValue(), recorded) // Only the planner writes it.
+	return recorded.Notices
+}
+
+// ListNotices returns the notices of what tenants have done in change. A transaction that writes a setting with NoticePrefix
+// has only the notices that it adds there, because a restore's repetition of a change would otherwise replace a later change.
+func ListNotices(change *Change) (notices []*ledgerpb.TaskNotice) {
+	transaction := change.Transaction
+	for _, setting := range transaction.Settings {
+		if strings.HasPrefix(setting.Key, NoticePrefix) {
+			return slices.DeleteFunc(DecodeNotices(setting), func(notice *ledgerpb.TaskNotice) bool { return notice.Sequence != transaction.Sequence })
+		}
+	}
+	for index, task := range transaction.Tasks {
+		if notice := MakeNotice(transaction.Sequence, change.Tasks[index].Old, task); notice != nil {
+			notices = append(notices, notice)
+		}
+	}
+	return notices
+}
+
+// MergeAmendments returns base with the fields that changes sets. Either may be nil.
+func MergeAmendments(base, changes *ledgerpb.Amendment) *ledgerpb.Amendment {
+	duration := base
+	if changes.GetMaxDuration() != 0 {
+		duration = changes
+	}
+	return &ledgerpb.Amendment{
+		Deadline: cmp.Or(changes.GetDeadline(), base.GetDeadline()), Priority: cmp.Or(changes.GetPriority(), base.GetPriority()),
+		MaxDuration: duration.GetMaxDuration(), MayOverrun: duration.GetMayOverrun(),
+	}
+}
+
+// SetAmendment gives task, a new record, a spec with the fields that changes sets. It returns false if the spec already has them.
+func SetAmendment(task *ledgerpb.Task, changes *ledgerpb.Amendment) bool {
+	present := GetAmendment(task.Spec)
+	amendment := MergeAmendments(present, changes)
+	if proto.Equal(amendment, present) {
+		return false
+	}
+	spec := ReviseSpec(task)
+	spec.Original = cmp.Or(spec.Original, present)
+	ApplyAmendment(spec, amendment)
+	return true
 }

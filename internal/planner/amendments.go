@@ -45,12 +45,7 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	if refusal := checkPins(now, command.SubmissionDeadline); refusal != nil {
 		return refusal
 	}
-	changes, present := command.Changes, ledger.GetAmendment(task.Spec)
-	amended := &ledgerpb.Amendment{
-		Deadline: cmp.Or(changes.GetDeadline(), present.Deadline), Priority: cmp.Or(changes.GetPriority(), present.Priority),
-		MaxDuration: cmp.Or(changes.GetMaxDuration(), present.MaxDuration), MayOverrun: present.MayOverrun && changes.GetMaxDuration() == 0,
-	}
-	if !setAmendment(task, amended) {
+	if !ledger.SetAmendment(task, command.Changes) {
 		return nil
 	}
 	spec := task.Spec
@@ -73,12 +68,22 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 	if refusal != nil {
 		return refusal
 	}
+	return p.amendLiveTask(now, old, command, func(transaction *ledgerpb.Transaction) { p.recordPartialUpdate(transaction, old, command.Changes) })
+}
+
+// amendLiveTask is updateTask for old. addSettings completes the transaction, which a restored task has even if its spec does not change.
+func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb.AmendCommand, addSettings func(*ledgerpb.Transaction)) *ledgerpb.Result {
 	task := lifecycle.CopyTask(old)
 	if refusal := p.amendSpec(now, task, command); refusal != nil {
 		return refusal
 	}
 	if task.Spec == old.Spec {
-		return &ledgerpb.Result{Task: old}
+		if !p.state.PredatesRestore(old.Id) {
+			return &ledgerpb.Result{Task: old}
+		}
+		transaction := p.committer.NewTransaction(now)
+		addSettings(transaction)
+		return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: old})
 	}
 	plannedEnd := max(lifecycle.GetReservationEnd(task), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
 	isShortened := task.Spec.Deadline < old.Spec.Deadline
@@ -105,7 +110,7 @@ func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerp
 		return refuseRejection(task)
 	}
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
-	p.supersedeLostUpdates(transaction, old, task)
+	addSettings(transaction)
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: task})
 }
 

@@ -258,7 +258,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
 			p.setDeadlineTimer(w, now+vacancyPollInterval)
 			continue
-		case p.state.MayAdoptData(task):
+		case p.state.MayAdoptData(task) || p.replicas.AwaitsNotices(task) && !ledger.HasAdvanceReservation(task) && !ledger.IsAccepting(task.Decision.Outcome):
 			p.committer.AddCost(1)
 			p.setDeadlineTimer(w, now+restorePollInterval)
 			continue

@@ -1,10 +1,6 @@
 package planner
 
 import (
-	"cmp"
-
-	"google.golang.org/protobuf/proto"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -33,73 +29,79 @@ func (p *Planner) repeatLostPublication(now int64, current, previous *ledgerpb.C
 	p.publishTelemetry(now, &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}})
 }
 
-// recordNotices records the notices of the lost part of the history, and repeats their updates.
+// recordNotices records the notices of the lost part of the history, and repeats the updates that cannot end a task.
 // It returns true if it has omitted an update, because not every server is upgraded.
 func (p *Planner) recordNotices(now int64, notices []*ledgerpb.TaskNotice) (awaitsUpgrade bool, err error) {
 	for _, notice := range notices {
 		old := p.state.Task(notice.TaskId)
-		if !p.replicas.IsLostSequence(notice.Sequence) || old == nil && p.replicas.IsLostSequence(notice.TaskId) || !p.replicas.IsLatestNotice(notice) {
+		if !p.replicas.IsLostSequence(notice.Sequence) || old == nil && p.replicas.IsLostSequence(notice.TaskId) {
 			continue
 		}
 		if notice.Amendment != nil && !p.replicas.IsUpgraded() {
 			awaitsUpgrade = true
 			continue
 		}
-		if notice.Amendment != nil && old != nil && ledger.DigestRequest(old) == notice.RequestDigest {
-			if err := p.repeatLostUpdate(now, old, notice.Amendment); err != nil {
-				return false, err
-			}
-		}
 		transaction := p.committer.NewTransaction(now)
-		replication.AddNotice(transaction, notice)
+		if !p.replicas.AddNotice(transaction, notice) {
+			continue
+		}
 		if err := p.committer.Commit(transaction); err != nil {
 			return false, err
+		}
+		if old != nil {
+			if err := p.RepeatLostUpdates(now, old, replication.LostChanges{Amendment: p.findLostExtension(old)}); err != nil {
+				return false, err
+			}
 		}
 	}
 	return awaitsUpgrade, nil
 }
 
-func (p *Planner) repeatLostUpdate(now int64, old *ledgerpb.Task, amendment *ledgerpb.Amendment) error {
-	if old.Cell != "" {
-		// The task has been placed since the restore, so the update must fit its reservation as any other does.
-		changes := proto.CloneOf(amendment)
-		if changes.MayOverrun {
-			changes.MaxDuration = 0
+// findLostExtension returns the recorded updates of task without those that shorten its time, which a later inventory may replace.
+func (p *Planner) findLostExtension(task *ledgerpb.Task) *ledgerpb.Amendment {
+	extension := ledger.MergeAmendments(nil, p.replicas.MergeNotices(task).Amendment)
+	extension.Deadline = max(extension.Deadline, task.Spec.Deadline)
+	if task.Spec.MayOverrun || extension.MaxDuration < task.Spec.MaxDuration {
+		extension.MaxDuration = 0
+	}
+	return extension
+}
+
+// RepeatLostUpdates gives old, a live task, the amendment and the requeue count of changes.
+func (p *Planner) RepeatLostUpdates(now int64, old *ledgerpb.Task, changes replication.LostChanges) error {
+	markRepetition := func(transaction *ledgerpb.Transaction) { p.replicas.MarkRepetition(transaction, old) }
+	if changes.RequeueCount > old.RequeueCount {
+		task := lifecycle.CopyTask(old)
+		task.RequeueCount, task.FailedAttempts, task.Restart, task.ExitCode, task.Failure = changes.RequeueCount, 0, nil, nil, ""
+		if err := p.committer.CommitTasks(now, task); err != nil {
+			return err
 		}
-		p.updateTask(now, &ledgerpb.AmendCommand{Key: &ledgerpb.TaskKey{Tenant: old.Tenant, RequestId: old.RequestId}, Changes: changes})
-		return nil
+		old = p.state.Task(old.Id)
 	}
 	task := lifecycle.CopyTask(old)
-	if !setAmendment(task, amendment) {
+	switch {
+	case !ledger.SetAmendment(task, changes.Amendment):
 		return nil
-	}
-	if lifecycle.IsAwaitingApproval(task) {
+	case old.Cell != "":
+		// The task has been placed since the restore, so the update must fit its reservation as any other does.
+		p.amendLiveTask(now, old, &ledgerpb.AmendCommand{Changes: changes.Amendment}, markRepetition)
+		return nil
+	case lifecycle.IsAwaitingApproval(task):
 		restateDecision(now, task)
-	} else {
+	default:
 		lifecycle.DecideTask(now, task, lifecycle.GetCause(old))
 	}
-	return p.committer.CommitTasks(now, task)
+	transaction := p.committer.NewTransaction(now, task)
+	markRepetition(transaction)
+	return p.committer.Commit(transaction)
 }
 
-// setAmendment gives task, a new record, a spec with the values of amendment. It returns false if the spec already has them.
-func setAmendment(task *ledgerpb.Task, amendment *ledgerpb.Amendment) bool {
-	present := ledger.GetAmendment(task.Spec)
-	if proto.Equal(amendment, present) {
-		return false
-	}
-	spec := ledger.ReviseSpec(task)
-	spec.Original = cmp.Or(spec.Original, present)
-	ledger.ApplyAmendment(spec, amendment)
-	return true
-}
-
-// supersedeLostUpdates keeps a later inventory from undoing transaction, which replaces old with its update, task.
-func (p *Planner) supersedeLostUpdates(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) {
-	if !p.state.PredatesRestore(task.Id) {
-		return
-	}
-	if notice := ledger.MakeNotice(transaction.Sequence, old, task); p.replicas.IsLatestNotice(notice) {
-		replication.AddNotice(transaction, notice)
+// recordPartialUpdate keeps a later inventory from undoing changes, which transaction makes to task. The lost updates of the other fields still apply.
+func (p *Planner) recordPartialUpdate(transaction *ledgerpb.Transaction, task *ledgerpb.Task, changes *ledgerpb.Amendment) {
+	if p.state.PredatesRestore(task.Id) {
+		p.replicas.AddNotice(transaction, &ledgerpb.TaskNotice{
+			TaskId: task.Id, RequestDigest: ledger.DigestRequest(task), Sequence: transaction.Sequence, Amendment: ledger.MergeAmendments(nil, changes), IsPartial: true,
+		})
 	}
 }
 

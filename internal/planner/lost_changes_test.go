@@ -146,7 +146,7 @@ func TestRestoreWaitsForAsManyCellsAsTheAgentsRemember(t *testing.T) {
 	for _, cell := range []string{"p3-c0", "p3-c1"} {
 		s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "1 cells have sent no inventory")
 		s.register(cell, &pb.Agent{DiskId: 1, BootId: 1})
-		s.sendInventory(cell, &pb.InventoryReport{PreviousCellCount: 5})
+		s.sendInventory(cell, &pb.InventoryReport{PreviousCellCount: 5, CellCountTime: s.now - second})
 	}
 	s.execute(newFinishCommand(false))
 }

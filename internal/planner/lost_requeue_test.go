@@ -35,7 +35,7 @@ func TestNoticeRepeatsTheRequeueOfATaskThatHasNotRun(t *testing.T) {
 		s, task := newShardWithRejectedJob(t)
 		s.setPolicy(&pb.Policy{ApprovalThreshold: threshold})
 		requeued := lifecycle.ReopenTask(s.now, task)
-		setAmendment(requeued, &pb.Amendment{Deadline: s.now + 10*hour, Priority: task.Spec.Priority, MaxDuration: task.Spec.MaxDuration})
+		ledger.SetAmendment(requeued, &pb.Amendment{Deadline: s.now + 10*hour, Priority: task.Spec.Priority, MaxDuration: task.Spec.MaxDuration})
 		notice := ledger.MakeNotice(s.state.Sequence()+1, nil, requeued)
 		s.restore(minute)
 

@@ -106,7 +106,7 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 
 // reopenRestoredTask repeats the lost requeue of finished, and returns its live record. Its dependencies
 // were live or had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
-// its outputs are gone, the input stays unbound or, with needsInputs, the result is nil.
+// its outputs are gone, the input stays unbound or, with needsInputs, the result is nil. It is nil too if a cancelled dependency has rejected the task again.
 func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
 	// Request IDs that were used again can form a cycle.
 	findOtherFinished := func(requestID string) *ledgerpb.Task {
@@ -126,6 +126,9 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		if dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Id == finished.Id ||
 			dependency.Id > finished.Id && (finished.Epoch > 0 || dependency.Spec.Pipeline.GetGroup() != finished.Spec.Pipeline.GetGroup()) {
 			continue
+		}
+		if dependency.Status == ledgerpb.Status_STATUS_CANCELLED && !hasRun {
+			return nil
 		}
 		if ledger.IsRequeueable(dependency) {
 			if dependency = p.reopenRestoredTask(now, dependency, hasRun, needsInputs, findOtherFinished); dependency == nil {
@@ -153,9 +156,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 	replication.RaiseTaskCounters(finished.FinishedAt, now, predecessor)
 	predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
-	if amendment := p.replicas.FindNotice(task).GetAmendment(); amendment != nil {
-		setAmendment(task, amendment)
-	}
+	ledger.SetAmendment(task, p.findLostExtension(task))
 	if task.Spec.Pipeline != nil {
 		slices.Sort(blockerIDs)
 		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))
@@ -168,6 +169,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 	transaction := p.committer.NewTransaction(now, task)
 	transaction.RequeuedTask, transaction.RequeuedDecision = predecessor, finished.Decision
 	replication.ReportRepeatedRequeue(transaction, task)
+	p.replicas.MarkRepetition(transaction, task)
 	if ledger.NeedsObject(task.Spec) {
 		object := p.replicas.IncludeObject(transaction, task)
 		object.ExpiresAt, object.KeepsState = 0, false

@@ -107,7 +107,7 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		c.logger.Error("refused a batch", "index", event.Index, "term", event.Term, "batch_term", batch.Term)
 		return nil, nil
 	}
-	changes := make([]*ledger.Change, 0, len(encodedTransactions))
+	changes, previousTime := make([]*ledger.Change, 0, len(encodedTransactions)), c.state.Time()
 	for chunk := range slices.Chunk(encodedTransactions, ledger.PrefetchCount) {
 		if changes, err = c.applyTransactions(chunk, changes); err != nil {
 			return nil, err
@@ -115,7 +115,10 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	}
 	c.finished.addCommitted(first.Sequence-1, event.Data, encodedTransactions, changes)
 	// Without sessions this is too little work for another goroutine.
-	c.addPublisherJob(0, func(p *publisher) { p.publishChanges(changes) })
+	c.addPublisherJob(0, func(p *publisher) {
+		p.discardSentNotices(previousTime)
+		p.publishChanges(changes)
+	})
 	return changes, nil
 }
 

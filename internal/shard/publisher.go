@@ -41,6 +41,8 @@ type publisher struct {
 	// attachedCells has the values of cells, and noticeIndex is that of the first which got the last notice.
 	attachedCells []*attachedCell
 	noticeIndex   int
+	// pendingNotices is in order of sequence.
+	pendingNotices []*pendingNotice
 
 	// Followers keep flags up to date too.
 	flags *schedule.FlagTracker
@@ -113,6 +115,7 @@ func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleU
 		session.addCell(cell.name)
 	}
 	fullUpdate.Flags = p.flags.MakeFlags(cell.platform)
+	p.addPendingNotices(cell, fullUpdate)
 	p.addUpdate(cell, fullUpdate)
 }
 
@@ -228,8 +231,8 @@ func (p *publisher) publishChange(change *ledger.Change) {
 		schedule.AddChange(change, func(cellName string) *agentpb.ScheduleUpdate {
 			return p.getUpdate(p.cells.Get(cellName), sequence)
 		})
-		p.publishNotices(change)
 	}
+	p.publishNotices(change)
 	p.flags.Observe(change, func(platform string) {
 		flags := p.flags.MakeFlags(platform)
 		for _, cell := range p.byPlatform[platform] {

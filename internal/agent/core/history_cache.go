@@ -12,6 +12,7 @@ type historyCache struct {
 	notices            []*ledgerpb.TaskNotice
 	record             *ledgerpb.Cell
 	shardCellCount     uint32
+	cellCountTime      int64
 	discardedInstances []*ledgerpb.DiscardedInstance
 }
 
@@ -29,10 +30,10 @@ func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
 	}
 }
 
-// RecordShardCellCount notes the number of cells that the present session's leader has told last.
-func (c *Cell) RecordShardCellCount(count uint32) {
+// RecordShardCellCount notes the number of cells that the present session's leader has told last, and first at ledgerTime.
+func (c *Cell) RecordShardCellCount(count uint32, ledgerTime int64) {
 	if c.isSynchronized && (!c.isReconciling() || count > c.history.shardCellCount) {
-		c.history.shardCellCount = count
+		c.history.shardCellCount, c.history.cellCountTime = count, ledgerTime
 	}
 }
 
@@ -52,10 +53,12 @@ func (c *Cell) listDiscardedInstances() (instances []*ledgerpb.DiscardedInstance
 // ExportHistory returns what only this process's memory can contribute to an inventory.
 func (c *Cell) ExportHistory() *ledgerpb.InventoryReport {
 	h := &c.history
-	return &ledgerpb.InventoryReport{Notices: h.notices, PreviousRecord: h.record, PreviousCellCount: h.shardCellCount, DiscardedInstances: c.listDiscardedInstances()}
+	return &ledgerpb.InventoryReport{
+		Notices: h.notices, PreviousRecord: h.record, PreviousCellCount: h.shardCellCount, CellCountTime: h.cellCountTime, DiscardedInstances: c.listDiscardedInstances(),
+	}
 }
 
 // ImportHistory gives a cell without a schedule the result of an earlier process's ExportHistory.
 func (c *Cell) ImportHistory(exported *ledgerpb.InventoryReport) {
-	c.history = historyCache{exported.GetNotices(), exported.GetPreviousRecord(), exported.GetPreviousCellCount(), exported.GetDiscardedInstances()}
+	c.history = historyCache{exported.GetNotices(), exported.GetPreviousRecord(), exported.GetPreviousCellCount(), exported.GetCellCountTime(), exported.GetDiscardedInstances()}
 }

@@ -17,16 +17,16 @@ func TestInventoryHasWhatTheSchedulesBeforeTheRestoreHaveShown(t *testing.T) {
 		update.Notices = append(update.Notices, &pb.TaskNotice{TaskId: id})
 	}
 	h.apply(update, &pb.Cell{Telemetry: &pb.Telemetry{Sequence: 2, Degraded: true}})
-	h.cell.RecordShardCellCount(7)
+	h.cell.RecordShardCellCount(7, 100)
 	restored := &pb.Cell{Reconciliation: pb.Reconciliation_RECONCILIATION_INVENTORY_DUE, Telemetry: &pb.Telemetry{Sequence: 1}}
 
 	h.connect(restored)
-	h.cell.RecordShardCellCount(3)
+	h.cell.RecordShardCellCount(3, 200)
 	h.connect(restored)
 	h.complete(core.OperationList, core.Result{})
 
 	inventory := takeReport(h, (*pb.Report).GetInventory)
-	if !inventory.PreviousRecord.GetTelemetry().GetDegraded() || inventory.PreviousCellCount != 7 {
+	if !inventory.PreviousRecord.GetTelemetry().GetDegraded() || inventory.PreviousCellCount != 7 || inventory.CellCountTime != 100 {
 		t.Errorf("previous_record = %v and previous_cell_count = %d, expected a degraded cell and 7", inventory.PreviousRecord, inventory.PreviousCellCount)
 	}
 	if len(inventory.Notices) != 1000 || inventory.Notices[0].TaskId != 1 || inventory.IsLast {

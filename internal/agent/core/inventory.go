@@ -61,7 +61,7 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 			Inventory: &ledgerpb.InventoryReport{
 				Versions: getFirstPart(v.unreported), Notices: getFirstPart(v.unreportedNotices), DiscardedInstances: getFirstPart(v.unreportedDiscards),
 				IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
-				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount,
+				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount, CellCountTime: c.history.cellCountTime,
 			},
 		}})
 	}

@@ -1283,8 +1283,10 @@ type InventoryReport struct {
 	PreviousCellCount uint32 `protobuf:"varint,6,opt,name=previous_cell_count,json=previousCellCount,proto3" json:"previous_cell_count,omitempty"`
 	// Up to 1,000 of the entries that Object.unsaved_logs had in the cell's last schedule from before the restore.
 	DiscardedInstances []*DiscardedInstance `protobuf:"bytes,7,rep,name=discarded_instances,json=discardedInstances,proto3" json:"discarded_instances,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The ledger time at which the agent first saw previous_cell_count.
+	CellCountTime int64 `protobuf:"varint,8,opt,name=cell_count_time,json=cellCountTime,proto3" json:"cell_count_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InventoryReport) Reset() {
@@ -1366,6 +1368,13 @@ func (x *InventoryReport) GetDiscardedInstances() []*DiscardedInstance {
 	return nil
 }
 
+func (x *InventoryReport) GetCellCountTime() int64 {
+	if x != nil {
+		return x.CellCountTime
+	}
+	return 0
+}
+
 // DiscardedInstance is an instance that the ledger has ended without acknowledging a result of it.
 type DiscardedInstance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1439,10 +1448,18 @@ type TaskNotice struct {
 	Amendment *Amendment `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	// Only for a requeue: the labels that the task's next version would have, without a checkpoint.
 	Requeue *StoredVersion `protobuf:"bytes,5,opt,name=requeue,proto3" json:"requeue,omitempty"`
-	// Only for a cancellation: the last acknowledged version, without its trees, or nil if the task had none.
-	LastVersion   *Content `protobuf:"bytes,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a cancellation or a requeue: the last acknowledged version, or nil if the task had none. Only a requeue has a tree, that of the state.
+	LastVersion *Content `protobuf:"bytes,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// For a cancellation or a requeue: an instance with a higher epoch has started after the change.
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Task.requeue_count after the change; 0 with is_partial.
+	RequeueCount uint32 `protobuf:"varint,8,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	// The update was made during a reconciliation, so amendment has only the fields that the tenant has set.
+	IsPartial bool `protobuf:"varint,9,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Only for the cancellation of an amended task: the values that the task had then.
+	FinalAmendment *Amendment `protobuf:"bytes,10,opt,name=final_amendment,json=finalAmendment,proto3" json:"final_amendment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskNotice) Reset() {
@@ -1517,6 +1534,79 @@ func (x *TaskNotice) GetLastVersion() *Content {
 	return nil
 }
 
+func (x *TaskNotice) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TaskNotice) GetRequeueCount() uint32 {
+	if x != nil {
+		return x.RequeueCount
+	}
+	return 0
+}
+
+func (x *TaskNotice) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *TaskNotice) GetFinalAmendment() *Amendment {
+	if x != nil {
+		return x.FinalAmendment
+	}
+	return nil
+}
+
+// TaskNotices is the value of a setting: the notices of one task that no later one replaces, in ascending order of sequence.
+type TaskNotices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Notices       []*TaskNotice          `protobuf:"bytes,1,rep,name=notices,proto3" json:"notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskNotices) Reset() {
+	*x = TaskNotices{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskNotices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskNotices) ProtoMessage() {}
+
+func (x *TaskNotices) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
+func (*TaskNotices) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TaskNotices) GetNotices() []*TaskNotice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 // StoredVersion is one version of an object, with the labels that were stored with it.
 type StoredVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1537,7 +1627,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1639,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1652,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1619,7 +1709,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1721,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1734,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1680,7 +1770,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1782,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1795,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1736,7 +1826,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1838,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1851,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -1885,7 +1975,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCell\"\x92\x03\n" +
+	"failedCell\"\xba\x03\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +
@@ -1893,11 +1983,12 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\anotices\x18\x04 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12;\n" +
 	"\x0fprevious_record\x18\x05 \x01(\v2\x12.umbra.ledger.CellR\x0epreviousRecord\x12.\n" +
 	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\x12P\n" +
-	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\"s\n" +
+	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\x12&\n" +
+	"\x0fcell_count_time\x18\b \x01(\x03R\rcellCountTime\"s\n" +
 	"\x11DiscardedInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
-	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\x90\x02\n" +
+	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\xac\x03\n" +
 	"\n" +
 	"TaskNotice\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
@@ -1905,7 +1996,15 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x125\n" +
 	"\tamendment\x18\x04 \x01(\v2\x17.umbra.ledger.AmendmentR\tamendment\x125\n" +
 	"\arequeue\x18\x05 \x01(\v2\x1b.umbra.ledger.StoredVersionR\arequeue\x128\n" +
-	"\flast_version\x18\x06 \x01(\v2\x15.umbra.ledger.ContentR\vlastVersion\"\xf5\x01\n" +
+	"\flast_version\x18\x06 \x01(\v2\x15.umbra.ledger.ContentR\vlastVersion\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12#\n" +
+	"\rrequeue_count\x18\b \x01(\rR\frequeueCount\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\t \x01(\bR\tisPartial\x12@\n" +
+	"\x0ffinal_amendment\x18\n" +
+	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\"A\n" +
+	"\vTaskNotices\x122\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xf5\x01\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -1944,7 +2043,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -1965,23 +2064,24 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*InventoryReport)(nil),      // 16: umbra.ledger.InventoryReport
 	(*DiscardedInstance)(nil),    // 17: umbra.ledger.DiscardedInstance
 	(*TaskNotice)(nil),           // 18: umbra.ledger.TaskNotice
-	(*StoredVersion)(nil),        // 19: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 20: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 21: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 22: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 23: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 24: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 25: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 26: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 27: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 28: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 29: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 30: umbra.ledger.Amendment
-	(*Content)(nil),              // 31: umbra.ledger.Content
-	(*Replica)(nil),              // 32: umbra.ledger.Replica
+	(*TaskNotices)(nil),          // 19: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 20: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 21: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 22: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 23: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 24: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 25: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 26: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 27: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 28: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 29: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 30: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 31: umbra.ledger.Amendment
+	(*Content)(nil),              // 32: umbra.ledger.Content
+	(*Replica)(nil),              // 33: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	23, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	24, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
@@ -2001,37 +2101,39 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 17: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 18: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 19: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	24, // 20: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 20: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
 	9,  // 21: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	25, // 22: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	26, // 22: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 23: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	24, // 24: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	25, // 24: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
 	9,  // 25: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	26, // 26: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	25, // 27: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	27, // 26: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	26, // 27: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
 	1,  // 28: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
 	1,  // 29: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	19, // 30: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	27, // 31: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	20, // 30: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	28, // 31: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
 	18, // 32: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	28, // 33: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	29, // 33: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
 	17, // 34: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	29, // 35: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	30, // 36: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	19, // 37: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	31, // 38: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	24, // 39: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 40: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	22, // 41: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	29, // 42: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	24, // 43: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // 44: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 45: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 35: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	31, // 36: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	20, // 37: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	32, // 38: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	31, // 39: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	18, // 40: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	25, // 41: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	21, // 42: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	23, // 43: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	30, // 44: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	25, // 45: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	21, // 46: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	33, // 47: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2061,7 +2163,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

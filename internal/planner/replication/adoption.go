@@ -20,6 +20,9 @@ import (
 // adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
 // It omits each task whose outcome awaits the upgrade.
 func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
+	if err := m.repeatUpdates(now); err != nil {
+		return err
+	}
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
 		if task := m.findListedTask(setting); task != nil && (m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
 			listed := decodeListedVersions(setting)
@@ -66,17 +69,19 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	if task == nil {
 		return false
 	}
-	candidates, final := listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
+	candidates, final := m.listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
 	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates) == final
 }
 
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
 // It omits the results of discarded instances, and what a cancellation has left unacknowledged.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
-	isCancelled, lastVersion := m.wasCancelled(task), m.FindNotice(task).GetLastVersion()
+	cancellation, requeue := m.findCancellation(task), m.MergeNotices(task).requeue
 	for _, version := range listed.Versions {
-		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, version.Checkpoint.Content.Epoch) ||
-			isCancelled && ledger.CompareVersions(version.Checkpoint.Content, lastVersion) > 0 {
+		content := version.Checkpoint.Content
+		isAcknowledged := ledger.CompareVersions(content, cancellation.GetLastVersion()) == 0 || ledger.CompareVersions(content, requeue.GetLastVersion()) == 0
+		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, content.Epoch) && !isAcknowledged ||
+			cancellation != nil && ledger.CompareVersions(content, cancellation.LastVersion) > 0 {
 			continue
 		}
 		version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {
@@ -90,7 +95,7 @@ func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedV
 }
 
 func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledgerpb.ListedVersion, report *umbrav1.RestoreReport) error {
-	candidates, final := listCandidates(old, versions)
+	candidates, final := m.listCandidates(old, versions)
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -104,6 +109,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	}
 	if hasEnded {
 		m.adoptOutcome(now, task, object, final.Exit)
+		m.MarkRepetition(transaction, task)
 		report.EndedTasks = append(report.EndedTasks, toTaskName(task))
 		return m.committer.Commit(transaction)
 	}
@@ -124,10 +130,18 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 }
 
 // listCandidates returns those of versions that the task may adopt, and the one among them that ends it, or nil.
-func listCandidates(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) (candidates []*ledgerpb.ListedVersion, final *ledgerpb.ListedVersion) {
+func (m *Manager) listCandidates(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) (candidates []*ledgerpb.ListedVersion, final *ledgerpb.ListedVersion) {
+	requeue := m.MergeNotices(task).requeue
 	for index, version := range versions {
-		switch {
+		switch content := version.Checkpoint.Content; {
 		case !showsEnd(task, version):
+		case requeue != nil && ledger.CompareVersions(content, requeue.LastVersion) == 0:
+			// The task went on from this version, and has ended again if a cell has released its state.
+			if len(content.StateTree) < len(requeue.LastVersion.StateTree) && isLastOfItsTask(version, versions[index+1:]) {
+				final = version
+			}
+		case content.Epoch <= requeue.GetEpoch() && isFailure(version.Exit):
+			continue
 		case wasRetried(task, version, versions[:index]):
 			continue
 		case isLastOfItsTask(version, versions[index+1:]):
@@ -228,6 +242,9 @@ func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledger
 	}
 	checkpoint.CommittedAt, checkpoint.Holders = now, listActiveReplicas(&ledgerpb.Object{Replicas: version.Holders}, "")
 	task.Checkpoint, task.WorkDone, object.Content = checkpoint, checkpoint.WorkDone, checkpoint.Content
+	if version.Exit != nil {
+		object.UnsavedLogs = slices.DeleteFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == checkpoint.Content.Epoch })
+	}
 	lifecycle.TruncatePoints(task, 0)
 	for _, point := range points {
 		if ledger.CompareVersions(point.Content, checkpoint.Content) > 0 && ledger.ListsNewOutputs(point, checkpoint) {
@@ -254,7 +271,7 @@ func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Ob
 
 // adoptOutcome finishes task, a new record that has adopted its result. exit is nil if the result has none.
 func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.Object, exit *ledgerpb.StoredExit) {
-	if m.wasCancelled(task) {
+	if m.findCancellation(task) != nil {
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
 		return
 	}
@@ -263,7 +280,6 @@ func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.
 		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"
 		return
 	}
-	object.UnsavedLogs = slices.DeleteFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == object.Content.Epoch })
 	task.ExitCode, task.Failure = &exit.ExitCode, ""
 	if isFailure(exit) {
 		task.FailedAttempts++

@@ -16,6 +16,8 @@ type Planner interface {
 	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
 	// RetryTask looks for a placement of the waiting task with the given id now, ahead of the backlog.
 	RetryTask(now int64, id uint64)
+	// RepeatLostUpdates gives old, a live task, the amendment and the requeue count of changes.
+	RepeatLostUpdates(now int64, old *ledgerpb.Task, changes LostChanges) error
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.
 	CheckStorageQuota(tenant string, usedBytes, sizeBytes int64) *ledgerpb.Result
 }

@@ -25,7 +25,7 @@ const (
 	awaitedPlatformPrefix = "restore/platforms/"
 	// deferredCellPrefix precedes the name of a cell whose inventory was refused until the upgrade.
 	deferredCellPrefix = "restore/deferred/"
-	// previousCellCountKey has, in decimal, the highest InventoryReport.PreviousCellCount.
+	// previousCellCountKey has, in decimal, the highest InventoryReport.PreviousCellCount that is later than the backup.
 	previousCellCountKey = "restore/cell-count"
 )
 
@@ -94,7 +94,7 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 			}
 		}
 	}
-	if count := int(inventory.PreviousCellCount); count > m.getPreviousCellCount() {
+	if count := int(inventory.PreviousCellCount); count > m.getPreviousCellCount() && inventory.CellCountTime >= report.BackupTime.AsTime().UnixMilli() {
 		if err := m.commitSetting(now, previousCellCountKey, []byte(strconv.Itoa(count))); err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if err := m.commitReportLists(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
-	for deletions := range slices.Chunk(listDeletions(m.state, noticePrefix), restoreChunkRecords) {
+	for deletions := range slices.Chunk(listDeletions(m.state, ledger.NoticePrefix), restoreChunkRecords) {
 		transaction := m.committer.NewTransaction(now)
 		transaction.Settings = deletions
 		if err := m.committer.Commit(transaction); err != nil {

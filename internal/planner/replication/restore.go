@@ -63,8 +63,8 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	if lost.start > 0 {
 		report.BackupTime = toTimestamp(lost.start)
 	}
-	// The backup may have been taken during or after another reconciliation.
-	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, noticePrefix, deferredCellPrefix, ledger.RestoreListPrefix), restoreChunkRecords) {
+	// The backup may have been taken during or after another reconciliation. Its recorded notices still hold.
+	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, ledger.RestoreListPrefix), restoreChunkRecords) {
 		addTransaction().Settings = deletions
 	}
 	hasCell := map[string]bool{}
