@@ -167,6 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
 | A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
+| One flipped bit in an agent's history file cancelled a task | [bug-corrupt-history-file](bug-corrupt-history-file.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
 | A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
@@ -192,6 +193,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
+| A change of leader lost notices | [bug-election-loses-notices](bug-election-loses-notices.md) |
 | Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
@@ -305,6 +307,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
 | A restore failed a running task with a discarded result | [bug-restore-adopts-discarded-result](bug-restore-adopts-discarded-result.md) |
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
+| A restore waited for a cell that was retired before the backup | [bug-restore-awaits-retired-cell](bug-restore-awaits-retired-cell.md) |
 | A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
@@ -317,6 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore undid cancellations, updates and requeues | [bug-restore-loses-task-changes](bug-restore-loses-task-changes.md) |
 | A restore lost the data of a requeued task | [bug-restore-lost-requeue](bug-restore-lost-requeue.md) |
 | A restore that never ended held its task | [bug-restore-never-ends](bug-restore-never-ends.md) |
+| A restore applied each notice on arrival | [bug-restore-notices-without-order](bug-restore-notices-without-order.md) |
 | A restore revived an old limit | [bug-restore-old-limit](bug-restore-old-limit.md) |
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |

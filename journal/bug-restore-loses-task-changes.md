@@ -9,7 +9,7 @@ task that had not started went from decision version 5 back to 1, and its next r
 A restore raised only the counters of live tasks.
 
 **Fix.** The leader sends a notice of each such commit to three connected cells, which return it in their inventories. The shard repeats those whose
-sequence lies between the backup and the restore: a requeue or an update at once, and a cancellation after the task has adopted its outputs. A change
+sequence lies between the backup and the restore: [in the order of their commits](bug-restore-notices-without-order.md), and a cancellation after the task has adopted its outputs. A change
 that a user makes during the reconciliation wins. If no notice survives, the next requeue of a task from the backup raises its counters.
 
 Telling only a task's own cell would have missed waiting tasks. Awaiting the cells' disks before the reply would have made every cancellation depend on the links.
