@@ -50,3 +50,40 @@ func TestPostponedRiseRemainsInAForecastOfFutureSteps(t *testing.T) {
 		expectEqual(t, "limit after the rise", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now+max(delay, limitPromiseTime)).Power, 2000*watt)
 	}
 }
+
+func TestForecastFallDoesNotLiftACutAfterTheBegunStepWasOmitted(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	forecast := []*pb.LimitStep{s.newStep(minute, 1300), s.newStep(hour, 2000)}
+	fallTime := forecast[0].Start
+	for _, observedWatts := range []int64{2000, 2000, 600, 600} {
+		if observedWatts < 1300 {
+			// The server rounds up the start of a step that is above the observation.
+			forecast = []*pb.LimitStep{s.newStep(fallTime+1-s.now, 1300), forecast[1]}
+		}
+		s.publish("p0-c0", observedWatts, forecast...)
+		limits := s.state.Cell("p0-c0").Record.Limits
+		expectEqual(t, "limit after the fall", findLimit(limits, forecast[0].Start).Power, min(observedWatts, 1300)*watt)
+		expectEqual(t, "limit after the rise", findLimit(limits, forecast[1].Start).Power, 2000*watt)
+		s.advance(second)
+	}
+}
+
+func TestLowerObservationDoesNotPostponeAnImminentRise(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	rise := s.newStep(2*second, 2000)
+	s.publish("p0-c0", 1300, rise)
+	s.advance(second)
+	s.publish("p0-c0", 1299, rise)
+	expectEqual(t, "limit after the rise", findLimit(s.state.Cell("p0-c0").Record.Limits, rise.Start).Power, 2000*watt)
+}
+
+func TestCutOutlastsAStepThatBeginsWhileItsPublicationIsInTransit(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	forecast := []*pb.LimitStep{s.newStep(2*second, 1300), s.newStep(minute, 1200)}
+	for _, observedWatts := range []int64{2000, 600, 600} {
+		s.publish("p0-c0", observedWatts, forecast...)
+		s.advance(second)
+	}
+	s.publish("p0-c0", 600, forecast[1])
+	expectEqual(t, "limit after the second fall", findLimit(s.state.Cell("p0-c0").Record.Limits, forecast[1].Start).Power, 600*watt)
+}

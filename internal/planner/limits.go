@@ -122,25 +122,47 @@ func advanceObservation(now int64, telemetry *ledgerpb.Telemetry, forecast, prev
 
 // addContradictedForecast returns telemetry with its ContradictedForecast. A forecast of only future steps
 // does not tell a rise from a cut, so the step that has begun is taken from previous, the cell's last record.
+// If none of its steps has begun, its observation takes that role.
 func addContradictedForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep, previous *ledgerpb.Cell) *ledgerpb.Telemetry {
 	earlierSteps := previous.Telemetry.GetContradictedForecast()
 	if len(earlierSteps) == 0 && len(previous.Limits) > 0 {
-		earlierSteps = previous.Limits[1:] // The first limit is an observation.
+		earlierSteps = previous.Limits
 	}
-	if len(forecast) == 0 || forecast[0].Start <= now || len(earlierSteps) == 0 || earlierSteps[0].Start > now {
+	if len(forecast) == 0 || len(earlierSteps) == 0 || earlierSteps[0].Start > now {
 		return telemetry
+	}
+	if forecast[0].Start <= now {
+		if forecast[0].Start <= earlierSteps[0].Start {
+			return telemetry
+		}
+		// The step may have begun in transit, and be missing from the next publication.
+		index := findLimitIndex(forecast, now)
+		return recordContradiction(telemetry, forecast[index], forecast[index+1:])
 	}
 	index := findLimitIndex(earlierSteps, now)
 	begunStep := earlierSteps[index]
+	if index == 0 && len(previous.Telemetry.GetContradictedForecast()) == 0 {
+		// The time of an observation is no evidence of a ramp.
+		begunStep = &ledgerpb.LimitStep{Start: now - limitPromiseTime, Power: begunStep.Power, Heat: begunStep.Heat}
+	}
 	// A first step that the earlier forecast did not have announces the end of the cut, unless a ramp is in progress.
-	isRevised := index+1 == len(earlierSteps) || earlierSteps[index+1].Start != forecast[0].Start
+	// The server rounds the first start up or down to a millisecond, depending on the observation.
+	isRevised := index+1 == len(earlierSteps) || forecast[0].Start < earlierSteps[index+1].Start-1 || forecast[0].Start > earlierSteps[index+1].Start+1
 	isRamp := begunStep.Start > now-limitPromiseTime && forecast[0].Start < now+limitPromiseTime
-	if begunStep.Power <= telemetry.PowerLimit && begunStep.Heat <= telemetry.HeatLimit || isRevised && !isRamp {
+	if isRevised && !isRamp {
 		return telemetry
 	}
 	if isRevised {
 		// The cut then holds for limitPromiseTime, because forecast[0] counts as a rise.
 		begunStep = &ledgerpb.LimitStep{Start: begunStep.Start, Power: min(begunStep.Power, forecast[0].Power-1), Heat: min(begunStep.Heat, forecast[0].Heat-1)}
+	}
+	return recordContradiction(telemetry, begunStep, forecast)
+}
+
+// recordContradiction returns telemetry with begunStep and forecast as its ContradictedForecast, if its observation is below that step.
+func recordContradiction(telemetry *ledgerpb.Telemetry, begunStep *ledgerpb.LimitStep, forecast []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
+	if begunStep.Power <= telemetry.PowerLimit && begunStep.Heat <= telemetry.HeatLimit {
+		return telemetry
 	}
 	telemetry = ledger.CopyMessage(telemetry)
 	telemetry.ContradictedForecast = append([]*ledgerpb.LimitStep{begunStep}, forecast...)
