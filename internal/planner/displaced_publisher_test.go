@@ -2,6 +2,8 @@ package planner
 
 import (
 	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // publishAs publishes p0-c0, expects it to be bound to expectedHolder, and advances beyond a validity of one second.
@@ -59,4 +61,16 @@ func TestEstablishedPublisherKeepsItsCell(t *testing.T) {
 	s.advance(establishedTenure)
 	s.publishAs("successor", 2000, hour, "successor")
 	s.publishAs("original", 500, hour, "successor")
+}
+
+func TestTenureOfAPublisherThatAnEarlierReleaseBoundCountsFromTheUpgrade(t *testing.T) {
+	const now = 100 * hour
+	for publicationCount, expectedTenure := range []int64{0, 0, minute} {
+		telemetry := &pb.Telemetry{Publisher: "earlier"}
+		for index := range int64(publicationCount) {
+			telemetry = addTenures(now+index*minute, &pb.Telemetry{Publisher: "earlier"}, telemetry)
+		}
+		telemetry = addTenures(now+hour, &pb.Telemetry{Publisher: "successor"}, telemetry)
+		expectEqual(t, "tenure", findFormerPublisher(telemetry, "earlier").Tenure, expectedTenure)
+	}
 }

@@ -66,11 +66,8 @@ func findFormerPublisher(telemetry *ledgerpb.Telemetry, name string) *ledgerpb.F
 	return nil
 }
 
-// getTenure returns for how long the publisher of telemetry has published its cell. One that an earlier release has bound is established.
+// getTenure returns for how long the publisher of telemetry has published its cell. Earlier releases recorded no tenure, so theirs is 0.
 func getTenure(telemetry *ledgerpb.Telemetry) int64 {
-	if telemetry.BoundAt == 0 {
-		return establishedTenure
-	}
 	return min(telemetry.PublishedAt-telemetry.BoundAt, establishedTenure)
 }
 
@@ -85,7 +82,7 @@ func addTenures(now int64, telemetry, previous *ledgerpb.Telemetry) *ledgerpb.Te
 	formerPublishers := previous.GetFormerPublishers()
 	if publisher == holder {
 		// Ledger time may have been set back.
-		telemetry.BoundAt = min(previous.BoundAt, now-getTenure(previous))
+		telemetry.BoundAt = min(cmp.Or(previous.BoundAt, now), now-getTenure(previous))
 	} else {
 		returning := findFormerPublisher(previous, publisher)
 		telemetry.BoundAt = now - returning.GetTenure()
