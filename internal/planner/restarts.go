@@ -65,7 +65,6 @@ func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 	failedCells = append(failedCells[max(0, len(failedCells)+1-maxFailedCells):], task.Cell)
 	firstIndex := p.findFirstAvoidedCell(task, failedCells)
 	if firstIndex == len(failedCells) {
-		task.Restart = previous
 		return
 	}
 	duration := int64(avoidanceDuration)
@@ -80,17 +79,20 @@ func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 	}
 }
 
-// findFirstAvoidedCell returns the index of the longest suffix of failedCells that leaves task, a new record, an eligible cell. It clears task.Restart.
+// findFirstAvoidedCell returns the index of the longest suffix of failedCells that leaves the task an eligible cell of sufficient rating.
 func (p *Planner) findFirstAvoidedCell(task *ledgerpb.Task, failedCells []string) int {
+	task = lifecycle.CopyTask(task)
 	task.Restart = nil
 	firstIndex := len(failedCells)
-	for cell := range p.state.Cells("") {
-		isAllowed := len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, cell.Record.Platform)
-		if _, isRefused := p.checkHost(task, p.fleet.cells.Get(cell.Name)); isAllowed && !isRefused {
-			firstIndex = min(firstIndex, slices.Index(failedCells, cell.Name)+1)
-		}
-		if firstIndex == 0 {
-			break
+	var buffer [4]*pool
+	for _, pool := range p.fleet.listPools(task.Spec, buffer[:0]) {
+		for _, cell := range pool.members {
+			if _, isRefused := p.checkHost(task, cell); !isRefused && !cell.isCordoned && !isAboveRating(task.Spec, cell.rating) {
+				firstIndex = min(firstIndex, slices.Index(failedCells, cell.name)+1)
+			}
+			if firstIndex == 0 {
+				return 0
+			}
 		}
 	}
 	return firstIndex
@@ -106,8 +108,13 @@ func getReadyTime(task *ledgerpb.Task) int64 {
 	return max(task.Spec.EarliestStart, task.Restart.GetNotBefore())
 }
 
-// isAvoided reports whether the cell has just made an instance of the task fail.
+// isAvoided reports whether the task may not use the cell, because that has just made one of its instances fail.
+// After a failed attempt that holds only while a cell outside Restart.FailedCells is eligible, and an evacuation waits for none.
 func (p *Planner) isAvoided(task *ledgerpb.Task, cell *cellEntry) bool {
 	restart := task.Restart
-	return restart != nil && p.getTime() < restart.AvoidUntil && (restart.Cell == cell.name || slices.Contains(restart.FailedCells, cell.name))
+	if restart == nil || task.Cell == cell.name || !lifecycle.HasRecentlyFailedOn(p.getTime(), task, cell.name) ||
+		ledger.IsStarted(task) && ledger.MustMoveJobs(p.state.Cell(task.Cell).Record) {
+		return false
+	}
+	return !slices.Contains(restart.FailedCells, cell.name) || p.findFirstAvoidedCell(task, restart.FailedCells) == 0
 }

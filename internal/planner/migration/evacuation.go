@@ -139,7 +139,9 @@ func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline 
 	source := m.state.Cell(task.Cell).Record
 	replicaCells := m.listReplicaCells(task)
 	isUnusable := func(cell *ledger.Cell) bool { return cell.Record.Name == source.Name }
-	isPenalized := func(cell *ledger.Cell) bool { return isUnusable(cell) || m.replicas.IsPenalized(now, cell.Record.Name) }
+	isPenalized := func(cell *ledger.Cell) bool {
+		return isUnusable(cell) || m.replicas.IsPenalized(now, cell.Name) || lifecycle.HasRecentlyFailedOn(now, task, cell.Name)
+	}
 	// A receiver that is short of heat would divide its rate among its moves, which only a holder makes up for.
 	isBusy := func(cell *ledger.Cell) bool {
 		return isPenalized(cell) || pipeline.isSaturated(cell.Name) && !m.isHolder(task, cell.Name)
