@@ -48,6 +48,9 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	if !cell.isSchedulable {
 		p.relocateStorageReservations(now, cell)
+		if lifecycle.IsConnected(p.state, cell.name) {
+			p.resumeOverruns(now, cell)
+		}
 		cell.isFillOwed = false
 		return true
 	}

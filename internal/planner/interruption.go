@@ -16,13 +16,50 @@ func canSaveOnRequest(now int64, task *ledgerpb.Task) bool {
 
 // estimateSaveTime returns how long before the end of its instance a started task begins to save its state.
 func (p *Planner) estimateSaveTime(task *ledgerpb.Task) int64 {
-	return task.Spec.StopGracePeriod + minSaveTime + drainLeadFactor*p.replicas.EstimateTransferTime(task.Cell, ledger.GetCheckpointBytes(task.Spec))
+	return p.estimateSharedSaveTime(task, getUncountedSaveBytes(task))
+}
+
+// estimateSharedSaveTime is estimateSaveTime if the task's backplane carries addedBytes besides the pending saves of its platform.
+func (p *Planner) estimateSharedSaveTime(task *ledgerpb.Task, addedBytes int64) int64 {
+	byteCount := addedBytes
+	for _, cell := range p.replicas.FindPlatformOf(task.Cell).Cells {
+		pendingBytes, _ := p.pendingSaveBytes.Get(cell.Name)
+		byteCount += pendingBytes
+	}
+	return task.Spec.StopGracePeriod + minSaveTime + drainLeadFactor*p.replicas.EstimateTransferTime(task.Cell, byteCount)
+}
+
+// getPendingSaveBytes returns the size of the state that task, which may be nil, must save before a planned fence, or 0.
+func getPendingSaveBytes(task *ledgerpb.Task) int64 {
+	if !ledger.IsStarted(task) || task.Spec.Exec == nil || task.Spec.StopGracePeriod == 0 && !ledger.CanSaveAtAnyTime(task) {
+		return 0
+	}
+	if mayBeFenced := task.Spec.ForbidSuspension || hasScheduledEviction(task) || len(task.EvictorIds) > 0; !mayBeFenced || !needsWaiter(task) {
+		return 0
+	}
+	return ledger.GetCheckpointBytes(task.Spec)
+}
+
+// getUncountedSaveBytes returns what a save of the task would add to Planner.pendingSaveBytes.
+func getUncountedSaveBytes(task *ledgerpb.Task) int64 {
+	return ledger.GetCheckpointBytes(task.Spec) - getPendingSaveBytes(task)
+}
+
+// countPendingSave adds task, which may be nil, to pendingSaveBytes, multiplied by sign.
+func (p *Planner) countPendingSave(task *ledgerpb.Task, sign int64) {
+	if byteCount := getPendingSaveBytes(task); byteCount > 0 {
+		addToCellTotal(&p.pendingSaveBytes, task.Cell, sign*byteCount)
+	}
 }
 
 // findSaveTime returns when a started task that has yielded the end of its reservation must begin to save its state, or Never.
 func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
 	saveTime, reservationEnd, fenceTime := int64(Never), lifecycle.GetReservationEnd(task), p.findEvictionTime(now, task)
 	if !lifecycle.HasLostReservation(task) && fenceTime == Never {
+		if task.Spec.ForbidSuspension && ledger.IsOverrunning(task) && ledger.IsAccepting(task.Decision.Outcome) && canSaveOnRequest(now, task) {
+			// No extension fits, so retryStartedTask would fence it at reservationEnd.
+			return reservationEnd - p.estimateSaveTime(task)
+		}
 		return Never
 	}
 	if task.Spec.StopGracePeriod > 0 && reservationEnd > now {

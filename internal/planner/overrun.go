@@ -3,6 +3,8 @@ package planner
 import (
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -39,6 +41,10 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	extension := min(computeExtension(now, spec, runTime), limit)
 	if extension <= 0 {
 		return false
+	}
+	if ledger.IsOverrunning(task) && getStopReserve(spec) > 0 {
+		// Work beyond the reservation makes the planner either renew the stop reserve or send the signal.
+		extension = min(extension+max(0, lifecycle.GetReservationEnd(task)-task.WorkTime), spec.Deadline-now-lifecycle.ProfilePadding)
 	}
 	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
 	return true
@@ -95,7 +101,8 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
 		p.trimPadding(now, task, &demand)
-		if profile, found := p.fitProfile(now, task, cell, &demand); found {
+		demand.Work += spec.Power * max(0, min(getStopReserve(spec), spec.Deadline-now-timeline.DivideUp(demand.Work, spec.Power)))
+		if profile, found := p.fitDemand(now, task, cell, &demand); found {
 			lifecycle.ReplaceProfile(now, task, profile)
 			lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
 			return true
@@ -117,8 +124,9 @@ func (p *Planner) trimPadding(now int64, task *ledgerpb.Task, demand *timeline.D
 // mustAwaitFill reports whether an overrunning job lets its reservation end, so
 // that the waiters of its cell are offered the load first, and those of its tenant the quota. See resumeOverruns.
 func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
-	waiterCount := p.fleet.all.queues.count + p.fleet.cells.Get(task.Cell).platform.queues.count
-	return (waiterCount > 0 || p.mustOfferQuota(task)) && !task.Spec.ForbidSuspension
+	cell := p.fleet.cells.Get(task.Cell)
+	mayStartWaiter := cell.isSchedulable && !cell.isCordoned && p.fleet.all.queues.count+cell.platform.queues.count > 0
+	return (mayStartWaiter || p.mustOfferQuota(task)) && !task.Spec.ForbidSuspension
 }
 
 // mustOfferQuota reports whether tasks wait for the quota of an overrunning job, and have not yet been offered its part.
@@ -152,10 +160,15 @@ func (p *Planner) countOverrun(task *ledgerpb.Task, sign int) {
 	if !ledger.IsStarted(task) || !ledger.IsOverrunning(task) || len(task.Reservation) == 0 {
 		return
 	}
-	if count, _ := p.overrunCounts.Get(task.Cell); count+sign == 0 {
-		p.overrunCounts.Delete(task.Cell)
+	addToCellTotal(&p.overrunCounts, task.Cell, sign)
+}
+
+// addToCellTotal adds delta to the named cell's entry of totals, which has no entries of 0.
+func addToCellTotal[T int | int64](totals *btree.Map[string, T], cellName string, delta T) {
+	if total, _ := totals.Get(cellName); total+delta == 0 {
+		totals.Delete(cellName)
 	} else {
-		p.overrunCounts.Set(task.Cell, count+sign)
+		totals.Set(cellName, total+delta)
 	}
 }
 

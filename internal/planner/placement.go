@@ -96,7 +96,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	demand := s.demand
 	p.adaptDemand(s.now, s.task, &demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)
-	profile, found := p.fitProfile(s.now, s.task, cell, &demand)
+	profile, found := p.fitDemand(s.now, s.task, cell, &demand)
 	if !found {
 		return false
 	}
@@ -111,6 +111,9 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	}
 	if cost < s.bestCost {
 		s.best, s.bestCost = cell, cost
+		if getStopReserve(spec) > 0 {
+			p.addStopReserve(s.now, s.task, cell, p.getBudget(s.now, s.task, cell), &demand, profile)
+		}
 		p.scratch.best, p.scratch.profile = p.scratch.profile, p.scratch.best
 	}
 	return isIdeal
@@ -129,9 +132,18 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 	return &p.scratch.budget
 }
 
-// fitProfile returns a profile for demand on the cell, in place of the task's
-// own reservation there. It is valid until the next call.
+// fitProfile is fitDemand, and adds the task's stop reserve.
 func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
+	profile, found := p.fitDemand(now, task, cell, demand)
+	if found && getStopReserve(task.Spec) > 0 {
+		p.addStopReserve(now, task, cell, p.getBudget(now, task, cell), demand, profile)
+	}
+	return profile, found
+}
+
+// fitDemand returns a profile for demand on the cell, in place of the task's
+// own reservation there. It is valid until the next call.
+func (p *Planner) fitDemand(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	p.committer.AddCost(1)
 	profile, found := p.fitAroundDrains(cell, p.getBudget(now, task, cell), demand, p.scratch.profile)
 	p.scratch.profile = profile

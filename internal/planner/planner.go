@@ -52,7 +52,9 @@ type Planner struct {
 	relocations   relocations
 	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
 	overrunCounts btree.Map[string, int]
-	scratch       scratch
+	// pendingSaveBytes sums getPendingSaveBytes by cell.
+	pendingSaveBytes btree.Map[string, int64]
+	scratch          scratch
 
 	leaderSince int64
 	fullTenants map[string]bool
@@ -158,6 +160,8 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	p.margins.replaceTask(old, task)
 	p.countOverrun(old, -1)
 	p.countOverrun(task, 1)
+	p.countPendingSave(old, -1)
+	p.countPendingSave(task, 1)
 	owner := p.replaceTenantUsage(old, task)
 	if old != nil && needsWaiter(old) {
 		p.removeWaiter(old)

@@ -127,6 +127,7 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		c.budget.AddProfile(c.incoming)
 		if c.resolveOvercommit() {
 			c.countEvictions()
+			c.planner.addStopReserve(c.now, task, c.cell, &c.budget, &demand, c.incoming)
 			return c.droppedPeerWork <= c.estimatePreservedWork(task)
 		}
 		// The candidates that could not yield stay as they are in the next round.
@@ -182,21 +183,55 @@ func (c *cellPlan) removeIncoming() {
 	c.budget.RemoveGrant(c.incomingOccupation)
 }
 
-// reserveGracePeriods adds to fixed the grace period of each running candidate that may lose
-// its profile. It adds none if demand would then not fit, so a grace period delays a task but never excludes it.
+// reserveGracePeriods adds to fixed the grace period of each running candidate that may lose its profile, or the save time of one
+// that needs no signal and would be fenced. If demand would then not fit, it halves the save time, and finally adds nothing. So they delay a task but never exclude it.
 func (c *cellPlan) reserveGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand) {
+	var savingTask *ledgerpb.Task
+	var addedBytes int64
 	for index := range c.candidates {
-		if candidate := &c.candidates[index]; candidate.isRunning && candidate.canLoseProfile && lifecycle.GetGracePeriod(c.now, candidate.task) > 0 {
-			candidate.graceEnd = c.now + lifecycle.GetGracePeriod(c.now, candidate.task)
+		if candidate := &c.candidates[index]; candidate.needsSaveTime(c.now) {
+			savingTask = candidate.task
+			addedBytes += getUncountedSaveBytes(savingTask)
+		}
+	}
+	if savingTask != nil {
+		for saveTime := c.planner.estimateSharedSaveTime(savingTask, addedBytes); saveTime >= minShortenedSaveTime; saveTime /= 2 {
+			if c.tryGracePeriods(fixed, demand, saveTime) {
+				return
+			}
+		}
+	}
+	c.tryGracePeriods(fixed, demand, 0)
+}
+
+// needsSaveTime reports whether the candidate may lose its profile, would then be fenced, and can save its state without a grace period.
+func (candidate *preemptionCandidate) needsSaveTime(now int64) bool {
+	spec := candidate.task.Spec
+	return candidate.isRunning && candidate.canLoseProfile && spec.ForbidSuspension && spec.StopGracePeriod == 0 && canSaveOnRequest(now, candidate.task)
+}
+
+// tryGracePeriods is reserveGracePeriods for one saveTime. It returns false, and adds nothing, if demand would not fit.
+func (c *cellPlan) tryGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand, saveTime int64) bool {
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		if !candidate.isRunning || !candidate.canLoseProfile {
+			continue
+		}
+		duration := lifecycle.GetGracePeriod(c.now, candidate.task)
+		if candidate.needsSaveTime(c.now) {
+			duration = saveTime
+		}
+		if duration > 0 {
+			candidate.graceEnd = c.now + duration
 			c.graceEnd = max(c.graceEnd, candidate.graceEnd)
 			fixed.AddProfile(truncateProfile(candidate.original, candidate.graceEnd))
 		}
 	}
 	if c.graceEnd == 0 {
-		return
+		return true
 	}
 	if _, found := fixed.Fit(demand, nil); found {
-		return
+		return true
 	}
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
@@ -204,6 +239,7 @@ func (c *cellPlan) reserveGracePeriods(fixed *timeline.Timeline, demand *timelin
 		candidate.graceEnd = 0
 	}
 	c.graceEnd = 0
+	return false
 }
 
 // estimatePreservedWork returns the work that the task keeps by getting capacity on the plan's cell.

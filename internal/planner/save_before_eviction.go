@@ -16,13 +16,21 @@ const (
 )
 
 // findSaveEnd returns when the last evicted candidate has saved its work if it begins now, or 0 if none can.
-func (c *cellPlan) findSaveEnd() (saveEnd int64) {
+func (c *cellPlan) findSaveEnd() int64 {
+	var slowest *ledgerpb.Task
+	var addedBytes int64
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.eviction != nil && candidate.isRunning && canSaveOnRequest(c.now, candidate.task) {
-			saveEnd = max(saveEnd, c.now+c.planner.estimateSaveTime(candidate.task))
+			addedBytes += getUncountedSaveBytes(candidate.task)
+			if slowest == nil || candidate.task.Spec.StopGracePeriod > slowest.Spec.StopGracePeriod {
+				slowest = candidate.task
+			}
 		}
 	}
-	return saveEnd
+	if slowest == nil {
+		return 0
+	}
+	return c.now + c.planner.estimateSharedSaveTime(slowest, addedBytes)
 }
 
 // fitAfterSaves is fitIncoming, and delays a pending task by the save time of its victims.

@@ -100,3 +100,22 @@ func TestOverrunningJobResumesAfterACutUntilItsEviction(t *testing.T) {
 	s.advanceEndless("job", 13*second)
 	s.expectStatus("other/booking", pb.Status_STATUS_SUCCEEDED)
 }
+
+func TestSaveTimeCoversAllVictimsThatShareABackplane(t *testing.T) {
+	const jobCount, stateBytes = 4, 50_000_000
+	for _, bookingDelay := range []int64{0, 5 * minute} {
+		s := newTestShard(t, 3, 1)
+		s.submitMany("job", jobCount, 100, 20*hour, 24*hour, asCrashSafeProgram, asBatch, withMemory(cellMemory/jobCount), onPlatform("p0"),
+			func(spec *pb.Spec) { spec.StateBytes = stateBytes })
+		s.advance(5 * second)
+		start := s.submit("critical", 100, second, 10*hour, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+bookingDelay)).Decision.WindowStart
+		saveStart := start - minSaveTime - drainLeadFactor*s.planner.replicas.EstimateTransferTime("p0-c0", jobCount*stateBytes)
+		if saveStart < s.now {
+			t.Errorf("the window starts %d ms before the end of the saves", s.now-saveStart)
+		}
+		s.advance(saveStart + 100 - s.now)
+		for _, requestID := range listRequestIDs("job", jobCount) {
+			s.expectSave(requestID)
+		}
+	}
+}
