@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -73,4 +75,19 @@ func TestTenureOfAPublisherThatAnEarlierReleaseBoundCountsFromTheUpgrade(t *test
 		telemetry = addTenures(now+hour, &pb.Telemetry{Publisher: "successor"}, telemetry)
 		expectEqual(t, "tenure", findFormerPublisher(telemetry, "earlier").Tenure, expectedTenure)
 	}
+}
+
+func TestReplacedPublisherDoesNotTakeTheCellFromANewSuccessor(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publishAs("replaced", 2000, second, "replaced")
+	s.publishAs("replaced", 2000, second, "replaced")
+	s.publishAs("successor", 500, hour, "successor")
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.Publisher = "replaced"
+
+	var err error
+	if refusal := s.tryCommand(newPublishCommand(publication)).Refusal; refusal != pb.Refusal_REFUSAL_WRONG_PUBLISHER {
+		err = fmt.Errorf("refusal = %v, expected REFUSAL_WRONG_PUBLISHER", refusal)
+	}
+	require.ExpectedFailure(t, "replaced-publisher-returns", err)
 }

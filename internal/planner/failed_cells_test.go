@@ -62,14 +62,16 @@ func TestEvacuationUsesACellOnWhichAnAttemptHasFailed(t *testing.T) {
 }
 
 func TestEvacuationPrefersACellOnWhichNoAttemptHasFailed(t *testing.T) {
-	s := newTestShard(t, 4, 1)
-	healthyCell := s.submit("other", 1800, hour, 2*hour).Cell
-	s.submit("job", 400, hour, 24*hour, withThreeAttempts)
-	s.failTwice("job")
-	s.cancel("other")
-	s.submit("smaller", 1000, hour, 2*hour, onCell(healthyCell))
-	s.drain(s.tasks["job"].Cell)
-	expectEqual(t, "move target", s.tasks["job"].Move.GetTarget(), healthyCell)
+	for _, healthyCell := range []string{"p0-c0", "p1-c0", "p2-c0", "p3-c0"} {
+		s := newTestShard(t, 4, 1)
+		s.submit("other", 1000, hour, hour+second, onCell(healthyCell))
+		s.submit("cancelled", 800, hour, hour+second, onCell(healthyCell))
+		s.submit("job", 400, hour, 24*hour, withThreeAttempts)
+		s.failTwice("job")
+		s.cancel("cancelled")
+		s.drain(s.tasks["job"].Cell)
+		expectEqual(t, "move target", s.tasks["job"].Move.GetTarget(), healthyCell)
+	}
 }
 
 func TestRetryStopsWaitingForACellThatIsDrained(t *testing.T) {

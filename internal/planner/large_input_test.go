@@ -66,7 +66,16 @@ func TestTimeOfALateCutIsLinearInTheJobs(t *testing.T) {
 	}
 }
 
-// A shard plans the cuts of its cells one after another.
+// A shard plans the cuts of its cells one after another. A thousand cells are so near the bound that the host would decide the result.
+func TestLateCutOfAFleetOfFullCellsTakesFiveSeconds(t *testing.T) {
+	const cellCount = 6400
+	var err error
+	if cellTime := max(measureLateCut(t, 500, 1000), measureLateCut(t, 500, 1000)); cellCount*cellTime > limitPromiseTime*time.Millisecond {
+		err = fmt.Errorf("the cut of one of %d cells takes %v", cellCount, cellTime)
+	}
+	require.ExpectedFailure(t, "long-forecast-cut-of-many-cells", err)
+}
+
 func TestTimeOfALateCutHardlyDependsOnTheForecast(t *testing.T) {
 	shortTime, longTime := max(measureLateCut(t, 500, 2), measureLateCut(t, 500, 2)), min(measureLateCut(t, 500, 1000), measureLateCut(t, 500, 1000))
 	if longTime > 4*shortTime {
