@@ -154,6 +154,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An agent panicked during its shutdown, and lost a result | [bug-agent-panics-at-shutdown](bug-agent-panics-at-shutdown.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
+| Avoided cells kept a job on a cell in maintenance | [bug-avoided-cells-strand-job](bug-avoided-cells-strand-job.md) |
 | A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |
 | One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
 | A late deletion removed a newer artifact | [bug-call-records-are-displaced](bug-call-records-are-displaced.md) |
@@ -167,6 +168,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
 | A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
+| Concurrent saves outlasted their eviction | [bug-concurrent-saves-miss-eviction](bug-concurrent-saves-miss-eviction.md) |
 | One flipped bit in an agent's history file cancelled a task | [bug-corrupt-history-file](bug-corrupt-history-file.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
@@ -191,6 +193,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
+| A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
 | A change of leader lost notices | [bug-election-loses-notices](bug-election-loses-notices.md) |
@@ -207,8 +210,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
+| A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| An overrunning job was fenced without its signal or a save | [bug-overrun-fenced-without-save](bug-overrun-fenced-without-save.md) |
+| A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
@@ -380,6 +386,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A task that could not use the free quota kept it from another shard | [bug-unusable-quota-share](bug-unusable-quota-share.md) |
 | A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
+| An upgrade gave a wrong publisher a tenure of an hour | [bug-upgrade-gives-publisher-tenure](bug-upgrade-gives-publisher-tenure.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
 | A FIFO or a Latin-1 name failed a directory's upload | [bug-upload-of-unusual-files](bug-upload-of-unusual-files.md) |

@@ -10,6 +10,6 @@
 
 Two designs were dropped. Letting any former publisher lower the limits lets a wrong one shed a cell's jobs forever. Letting both keep their claims makes each lift the other's cuts.
 
-**Cost.** A wrong publisher that holds a cell for an hour, or for longer than the right one did, keeps it until an operator frees it. A replaced publisher can return within its successor's first hour; the publications cannot tell that from hardware that returns after an outage. Claims need version 3 of the directory.
+**Cost.** A wrong publisher that holds a cell for an hour, or for longer than the right one did, keeps it until an operator frees it. A replaced publisher can return within its successor's first hour; the publications cannot tell that from hardware that returns after an outage. That is the known issue `replaced-publisher-returns`. Claims need version 3 of the directory.
 
 **Tests.** `internal/planner/displaced_publisher_test.go`.

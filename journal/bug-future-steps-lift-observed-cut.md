@@ -10,6 +10,6 @@
 
 Postponing every imminent rise needs no state, but would revoke the windows at each sunrise of a correct publisher.
 
-**Cost.** A contradicted cell's record has its forecast twice. The field needs version 3 of the directory. The first step after an unforeseen cut still counts as a rise until the next publication, or for 2 s, because nothing has contradicted it yet.
+**Cost.** A contradicted cell's record has its forecast twice. The field needs version 3 of the directory. The first step after an unforeseen cut at first still counted as a rise, which [was a bug](bug-forecast-fall-lifts-cut.md).
 
 **Tests.** `TestObservedCutHoldsIfTheForecastHasOnlyFutureSteps` and `TestPostponedRiseRemainsInAForecastOfFutureSteps` in `planner`.
