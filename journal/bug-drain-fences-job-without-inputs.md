@@ -6,6 +6,6 @@ The ledger knew only an input's stored size. A first fix had the source ask the 
 too late for a job with a stop signal, which cannot finish once it is signalled. That exchange is deleted: the
 [unpacked size is part of the job's footprint](bug-storage-of-unpacked-inputs.md), so no move to such a target begins.
 
-A job that started before the upgrade has no measured size. It can still be moved to such a cell, and then waits for another with its checkpoint.
+A job that started before the upgrade has no measured size. It can still be moved to such a cell, and then waits for another with its checkpoint. So can any job whose target fails to stage for another cause, such as a disk error: `TestDrainKeepsAJobWhoseTargetFailsToStageItsInputs` is an expected failure.
 
 Test: `TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs`.

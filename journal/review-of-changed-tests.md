@@ -44,3 +44,59 @@ The model of five replicas has one rollback and no power loss, so it is no evide
   found [a bug](bug-late-capture-revives-cancelled-task.md).
 
 The tests that compare CPU times stayed over twice within their limits in 14 runs on a loaded host, two of them under the race detector.
+
+## A second review: the commits after fa32828
+
+Another reviewer, who wrote none of them, read in the same way the commits up to 52ccfa2, including the tests that were both added and changed among them.
+
+### Weaker
+
+| Commit | What was no longer required | Outcome |
+| --- | --- | --- |
+| 47c567a | A move is aborted if its target fails to stage the inputs. The reservation that replaced this covers only their size. | On real processes, a disk error on the target fences the job again. Not fixed: `move-ignores-failed-staging`. |
+| 47c567a | A full disk is no fault of an input. | Restored as `TestFullDiskIsNoFaultOfAnInput`, which fails under a mutation. |
+| 9e5c7fe | The bound on pointers holds in the store and across a restart. Its new test called only the limiter. | Restored as `TestTenantWithExcessPointersIsFullAcrossARestart`, which fails under a mutation. |
+| f9e36a4 | A restored server refuses a revoked node without another node's help. The test gained such a node. | The original case still fails: `restore-revives-revoked-node`. |
+| faedb48 | A cut of many full cells takes 5 s. | c1e7b42 restored the expected failure, for 6,400 cells. Nothing requires the former 1,000 to meet the bound. |
+| 71f7474 | Timed waits continue in a process with several threads. | That fix was undone, and its expected failure is back. No test shows the ignored signal that the same known issue names. |
+
+### Following an intended change
+
+| Commit | Change |
+| --- | --- |
+| 3632382 | A restarted sole voter waits for learners that are a majority. Its disk equals that of a rolled-back one, so the election that the deleted test required could fork the log. |
+| 47c567a | A cell neither charges nor borrows storage. The planner's tests have the same workloads. |
+| 9e5c7fe | Pointers and specs last longer, and their later deletion is checked. An unused request ID may change its shard. |
+| 22dbdca | A former publisher returns by its tenure. |
+| 7617f55 | A forced `finish` waits for the upgrade. |
+| 16213db | A share may be below what its shard holds. The expected shares still add up to the total. |
+| 1b0d561 | The ledger admits 64 waiters beyond a cell's 512 instances. |
+| 10f736d | A scenario's verdicts keep their order. Those with the same time still race in the fault runs. |
+| 3cbd14e | The simulated agent uses a relay. That is a model, so only the tests of the server and the agent cover the real code. |
+| 8059d4b | The quota counts a spec's decoded size. The test's bound is the same, and a task takes no less memory. |
+
+### As strict, or stricter
+
+- 984bfd9: the check of linearizability is compared with the former search on random histories.
+- 89f9be4: the test of unread responses repeats only `unavailable`, and requires the same answers. The excluded cgroup test was always skipped in CI.
+- 5af42ed: the save still meets 70,000 files in the same memory. The restore's timeout of 5 s only shortened an expected failure.
+- 2a185ac: two valid histories moved by 1 ms because the rule became stricter.
+- 7617f55: `cells` is a preference, so the test rightly checks the job's cell.
+- 5138ce9, e31c444, fadf596, a10714d, ba74c3e, 96cba9a, 7f0bd32, 7a9b9f5, 6987318, 854b70c, 8b6d9b8, bc7dd52, 1759ff6, 1313282, ef72c3c, 9019c07, c986054, c357ff4, ea906dd, 3ce0d75,
+  086c03f, 6311ff5, 1420db8, 175108e, dd80d95, a84829d and e5e2688.
+
+### The [earlier checks](weakened-checks.md) that were called wrong
+
+| Commit | Verdict |
+| --- | --- |
+| 8fee7e5 | Confirmed. Two copies may be on the corrupted platform, and the third on the rolled-back cell. |
+| 7b73258 | Confirmed. P3 holds only if repair precedes the loss of the last copy, and the wait has a timeout. |
+| 59313c8, 1dcc38a, d2db1fb | Confirmed across hosts. On one host the strict checks are back. |
+| 623992c | Confirmed. The refusal was right only for 10 s, and another test has both answers. |
+| c814230 | Confirmed. A repeated background read tested nothing. |
+| b28178c | Not confirmed: the run was split because it saturated two cores. Its replacement is stricter, but process mode also left `TestLongRealProgramsUnderRandomFaults`, and has not returned. |
+
+### Known issues
+
+Each has an expected failure of its name, and the reverse. The review added `restore-discards-last-copy`, `late-measurement-drops-logs` and `updates-copy-large-spec`, which it showed in unit tests only.
+It also added the test of `pause-interrupts-calls-on-arm64`. That ran on amd64 with the source files of arm64, and fails with those of amd64; it has not run on arm64.

@@ -25,7 +25,7 @@ the runner took the agent for running. It now ignores such a listener (`TestExit
 | A submission could get `failed_precondition` (2c40ed0) | Restored, after [its cause](bug-request-id-tied-to-shard.md) was fixed. |
 | A task that a restore failed counted as a success if it had a result | Restored. A canary that the restore lists as ended must now succeed too. |
 | The time between a backup and its restore was shortened (dea46fd) | Restored in 1d9a3ca. |
-| A wait for repair between faults (f9d8ae3) | Stays. Without it, successive wipes can destroy every copy before any repair could end, which three copies cannot survive. A repair that takes over 180 s fails the run. |
+| A wait for repair between faults (7b73258) | Stays. Without it, successive wipes can destroy every copy before any repair could end, which three copies cannot survive. A repair that takes over 180 s fails the run. |
 
 A run with `--restore`, and one with four faults on two shards, passed. No restore under load was played.
 
