@@ -46,6 +46,9 @@ func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice 
 	}
 	if isRequeue {
 		notice.Requeue = &ledgerpb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, LastProducerId: FindLastProducerID(spec)}
+		if blockerIDs := spec.Pipeline.GetBlockerIds(); len(blockerIDs) > 0 {
+			notice.Requeue.LastBlockerId = slices.Max(blockerIDs)
+		}
 		if notice.LastVersion != nil {
 			notice.LastVersion.StateTree = task.Checkpoint.Content.StateTree
 		}

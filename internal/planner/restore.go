@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -90,6 +91,9 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) &&
 		(version.Checkpoint.GetContent().GetEpoch() > finished.Epoch || version.Checkpoint == nil && p.replicas.HasCountersOfBackup(finished)) &&
 		p.state.FindTask(finished.Tenant, finished.RequestId) == nil {
+		if p.replicas.IsLostSequence(version.LastBlockerId) && !p.state.HasTask(version.LastBlockerId) {
+			return // The task was waiting for one that the ledger lacks.
+		}
 		if !p.replicas.IsUpgraded() {
 			p.hasDeferredRequeue = true
 			return
@@ -100,20 +104,30 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 			finished, needsInputs, findFinished = ledger.ReplaceSpec(finished, finished.Spec), false, func(string) *ledgerpb.Task { return nil }
 			ledger.UnbindInputs(finished)
 		}
-		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Checkpoint != nil, needsInputs, findFinished)
+		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Checkpoint != nil, needsInputs, version.LastBlockerId, findFinished)
 	}
+}
+
+// mayHaveExpired reports whether task would have expired by now if the restore had not paused expiry.
+func (p *Planner) mayHaveExpired(now int64, task *ledgerpb.Task) bool {
+	return ledger.Retention{Policy: p.state.Policy(), Time: now}.ComputeCutoffs().HasExpired(task)
 }
 
 // reopenRestoredTask repeats the lost requeue of finished, and returns its live record. Its dependencies
 // were live or had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
 // its outputs are gone, the input stays unbound or, with needsInputs, the result is nil. It is nil too if a cancelled dependency has rejected the task again.
-func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun, needsInputs bool, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+// Each dependency with an id above lastBlockerID is known to have succeeded.
+func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun, needsInputs bool, lastBlockerID uint64, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
 	// Request IDs that were used again can form a cycle.
 	findOtherFinished := func(requestID string) *ledgerpb.Task {
 		if requestID == finished.RequestId {
 			return nil
 		}
 		return findFinished(requestID)
+	}
+	var lastIndirectBlockerID uint64
+	if !hasRun {
+		lastIndirectBlockerID = math.MaxUint64
 	}
 	dependencyIDs := map[string]uint64{}
 	var blockerIDs []uint64
@@ -127,11 +141,16 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 			dependency.Id > finished.Id && (finished.Epoch > 0 || dependency.Spec.Pipeline.GetGroup() != finished.Spec.Pipeline.GetGroup()) {
 			continue
 		}
+		// The success may be that of a later task with the request ID. If it is this one's, its own notice or version reopens it.
+		if dependency.Id > lastBlockerID && p.mayHaveExpired(now, dependency) &&
+			!slices.ContainsFunc(finished.Spec.Inputs, func(input *ledgerpb.Input) bool { return input.Task == requestID }) {
+			continue
+		}
 		if dependency.Status == ledgerpb.Status_STATUS_CANCELLED && !hasRun {
 			return nil
 		}
 		if ledger.IsRequeueable(dependency) {
-			if dependency = p.reopenRestoredTask(now, dependency, hasRun, needsInputs, findOtherFinished); dependency == nil {
+			if dependency = p.reopenRestoredTask(now, dependency, hasRun, needsInputs, lastIndirectBlockerID, findOtherFinished); dependency == nil {
 				return nil
 			}
 		}

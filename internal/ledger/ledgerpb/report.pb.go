@@ -1621,8 +1621,10 @@ type StoredVersion struct {
 	Exit *StoredExit `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
 	// The highest Input.task_id with which the instance ran. 0 without one, or if an agent that did not record it has captured the version.
 	LastProducerId uint64 `protobuf:"varint,6,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in TaskNotice.requeue: the highest id of a dependency that was unfinished, or 0.
+	LastBlockerId uint64 `protobuf:"varint,7,opt,name=last_blocker_id,json=lastBlockerId,proto3" json:"last_blocker_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
@@ -1693,6 +1695,13 @@ func (x *StoredVersion) GetExit() *StoredExit {
 func (x *StoredVersion) GetLastProducerId() uint64 {
 	if x != nil {
 		return x.LastProducerId
+	}
+	return 0
+}
+
+func (x *StoredVersion) GetLastBlockerId() uint64 {
+	if x != nil {
+		return x.LastBlockerId
 	}
 	return 0
 }
@@ -2004,7 +2013,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0ffinal_amendment\x18\n" +
 	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\"A\n" +
 	"\vTaskNotices\x122\n" +
-	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xf5\x01\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\x9d\x02\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -2014,7 +2023,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12,\n" +
 	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12(\n" +
-	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\"`\n" +
+	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
+	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\"`\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +

@@ -1576,6 +1576,11 @@ func (m *StoredVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBlockerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBlockerId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastProducerId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastProducerId))
 		i--
@@ -2337,6 +2342,9 @@ func (m *StoredVersion) SizeVT() (n int) {
 	}
 	if m.LastProducerId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastProducerId))
+	}
+	if m.LastBlockerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBlockerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5987,6 +5995,25 @@ func (m *StoredVersion) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastProducerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBlockerId", wireType)
+			}
+			m.LastBlockerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBlockerId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
