@@ -61,8 +61,8 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	return err
 }
 
-// loadHistory reads the file of saveHistory, if there is one. The cells have their sessions, which do not run yet.
-func (a *agent) loadHistory() error {
+// readHistory calls visit for each of the agent's cells in the file of saveHistory, if there is one.
+func (a *agent) readHistory(visit func(c *cell, shard uint32, history *ledgerpb.InventoryReport)) error {
 	path := filepath.Join(a.DataDirectory, historyFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -79,13 +79,29 @@ func (a *agent) loadHistory() error {
 		entry := &agentpb.SessionRequest{}
 		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, entry)
 		for _, numbered := range entry.Reports {
-			// Another shard issues the same task ids.
-			if c := a.cellsByName[numbered.Report.GetCell()]; err == nil && c != nil && c.session.shard == entry.Shard {
-				c.mutex.Lock()
-				c.core.ImportHistory(numbered.Report.GetInventory())
-				c.mutex.Unlock()
+			if c := a.cellsByName[numbered.Report.GetCell()]; err == nil && c != nil {
+				visit(c, entry.Shard, numbered.Report.GetInventory())
 			}
 		}
 	}
 	return err
+}
+
+// readPreviousShards returns, by platform, the shards that the previous process has saved.
+func (a *agent) readPreviousShards() map[string]uint32 {
+	shards := map[string]uint32{}
+	_ = a.readHistory(func(c *cell, shard uint32, _ *ledgerpb.InventoryReport) { shards[c.platform] = shard }) // loadHistory returns the same error.
+	return shards
+}
+
+// loadHistory gives each cell its saved history. The cells have their sessions, which do not run yet.
+func (a *agent) loadHistory() error {
+	return a.readHistory(func(c *cell, shard uint32, history *ledgerpb.InventoryReport) {
+		// Another shard issues the same task ids.
+		if c.session.shard == shard {
+			c.mutex.Lock()
+			c.core.ImportHistory(history)
+			c.mutex.Unlock()
+		}
+	})
 }

@@ -15,7 +15,7 @@ import (
 func TestHistoryOutlastsARestart(t *testing.T) {
 	dataDirectory := t.TempDir()
 	newProcess := func(shard uint32) *agent {
-		c := &cell{name: "p0-c0", session: &session{shard: shard}, core: core.NewCell(core.Config{}, nil)}
+		c := &cell{name: "p0-c0", platform: "p0", session: &session{shard: shard}, core: core.NewCell(core.Config{}, nil)}
 		return &agent{Config: Config{DataDirectory: dataDirectory}, cells: []*cell{c}, cellsByName: map[string]*cell{c.name: c}}
 	}
 	expected := &ledgerpb.InventoryReport{
@@ -29,6 +29,9 @@ func TestHistoryOutlastsARestart(t *testing.T) {
 	require.NoError(t, second.loadHistory())
 	require.NoError(t, reassigned.loadHistory())
 
+	if shards := reassigned.readPreviousShards(); shards["p0"] != 1 {
+		t.Errorf("previous shards = %v, expected 1 for p0", shards)
+	}
 	if actual := reassigned.cells[0].core.ExportHistory(); proto.Size(actual) > 0 {
 		t.Errorf("history in another shard = %v, expected none", actual)
 	}

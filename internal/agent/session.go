@@ -82,9 +82,10 @@ func (a *agent) startSessions() {
 	slices.Sort(platforms)
 	platforms = slices.Compact(platforms)
 	var shards []uint32
+	previousShards := a.readPreviousShards()
 	for failureCount, firstIndex := 0, rand.N(1<<16); shards == nil; failureCount++ {
 		var err error
-		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), platforms); err != nil {
+		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), platforms, previousShards); err != nil {
 			a.logConnectionFailure(failureCount, "locate platforms", err)
 			if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 				return
@@ -113,7 +114,7 @@ func (a *agent) startSessions() {
 	}
 }
 
-func (a *agent) locatePlatforms(address string, platforms []string) ([]uint32, error) {
+func (a *agent) locatePlatforms(address string, platforms []string, previousShards map[string]uint32) ([]uint32, error) {
 	connection, err := a.dialServer(address)
 	if err != nil {
 		return nil, err
@@ -121,7 +122,7 @@ func (a *agent) locatePlatforms(address string, platforms []string) ([]uint32, e
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
 	defer cancel()
-	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, &agentpb.LocatePlatformsRequest{Platforms: platforms})
+	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, &agentpb.LocatePlatformsRequest{Platforms: platforms, PreviousShards: previousShards})
 	if err == nil && len(response.Shards) != len(platforms) {
 		return nil, fmt.Errorf("server %s returned %d shards for %d platforms", address, len(response.Shards), len(platforms))
 	}

@@ -217,7 +217,7 @@ func (c *caller) resolveTaskKey(namedTenant, requestID string) (*ledgerpb.TaskKe
 }
 
 // authorizeAgent lets an agent act only for the cells in its certificate.
-func (s *Server) authorizeAgent(ctx context.Context, cell, platform string) (uint32, error) {
+func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, previousShard *uint32) (uint32, error) {
 	if node := getCaller(ctx).node; cell != "" && !node.HasCell(cell) {
 		return 0, status.Errorf(codes.PermissionDenied, "the certificate of %s does not name the cell %.70q", node, cell)
 	}
@@ -226,6 +226,11 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string) (uin
 	checker.CheckName("platform", platform)
 	if checker.Err() != nil {
 		return 0, checker.Err()
+	}
+	if previousShard != nil {
+		if err := s.platforms.restorePlatform(ctx, platform, *previousShard); err != nil {
+			return 0, err
+		}
 	}
 	current, err := s.platforms.locatePlatforms(ctx, []string{platform})
 	if err != nil {

@@ -1,11 +1,14 @@
 package server
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
@@ -18,12 +21,19 @@ func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	c.destroyServer("s0")
 	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
 	c.restoreServers(file, nil, "s0")
+	agent := agentpb.NewAgentServiceClient(c.newCaller("agent").connection)
 
+	_, err := c.operator.Telemetry.PublishTelemetry(t.Context(), &umbrav1.PublishTelemetryRequest{
+		Incarnation: 1, Sequence: 1, ValidUntil: testDeadline,
+		Cells: []*umbrav1.CellTelemetry{{Cell: "p4-c0", Platform: "p4", PowerLimitWatts: 2000, HeatLimitWatts: 1900, RatedPowerWatts: 2000, RatedHeatWatts: 1900}},
+	})
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("error of a publication before the agent's contact = %v, expected Unavailable", err)
+	}
+	require.Value(agent.LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p4"}, PreviousShards: map[string]uint32{"p4": 1}}))
 	c.publishCells("p4")
 
-	var assignmentErr error
 	if shard := c.nodes["s0"].server.loadView().Platforms["p4"]; shard != 1 {
-		assignmentErr = fmt.Errorf("platform p4 is on shard %d, expected 1", shard)
+		t.Errorf("platform p4 is on shard %d, expected 1", shard)
 	}
-	require.ExpectedFailure(t, "restore-reassigns-new-platform", assignmentErr)
 }

@@ -48,6 +48,9 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 	for index, publication := range unassigned {
 		platforms[index] = publication.Platform
 	}
+	if err := s.checkPlatformIsNew(ctx, platforms[0]); err != nil {
+		return &umbrav1.PublishTelemetryResponse{}, selectPublicationError(knownErr, err)
+	}
 	current, err := s.locatePlatforms(ctx, slices.Compact(platforms))
 	if err == nil {
 		_, err = s.publishToKnownPlatforms(ctx, current, unassigned)

@@ -25,10 +25,12 @@ const (
 )
 
 type LocatePlatformsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platforms     []string               `protobuf:"bytes,1,rep,name=platforms,proto3" json:"platforms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Platforms []string               `protobuf:"bytes,1,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	// By platform, the shards of the agent's previous process. A restored directory may lack the platform.
+	PreviousShards map[string]uint32 `protobuf:"bytes,2,rep,name=previous_shards,json=previousShards,proto3" json:"previous_shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocatePlatformsRequest) Reset() {
@@ -64,6 +66,13 @@ func (*LocatePlatformsRequest) Descriptor() ([]byte, []int) {
 func (x *LocatePlatformsRequest) GetPlatforms() []string {
 	if x != nil {
 		return x.Platforms
+	}
+	return nil
+}
+
+func (x *LocatePlatformsRequest) GetPreviousShards() map[string]uint32 {
+	if x != nil {
+		return x.PreviousShards
 	}
 	return nil
 }
@@ -806,9 +815,13 @@ var File_agent_agentpb_agent_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19agent/agentpb/agent.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"6\n" +
+	"\x19agent/agentpb/agent.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xdb\x01\n" +
 	"\x16LocatePlatformsRequest\x12\x1c\n" +
-	"\tplatforms\x18\x01 \x03(\tR\tplatforms\"1\n" +
+	"\tplatforms\x18\x01 \x03(\tR\tplatforms\x12`\n" +
+	"\x0fprevious_shards\x18\x02 \x03(\v27.umbra.agent.LocatePlatformsRequest.PreviousShardsEntryR\x0epreviousShards\x1aA\n" +
+	"\x13PreviousShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x94\x02\n" +
 	"\x0eSessionRequest\x12\x14\n" +
@@ -880,7 +893,7 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
@@ -894,39 +907,41 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*Redirect)(nil),                // 9: umbra.agent.Redirect
 	(*ResolveCellRequest)(nil),      // 10: umbra.agent.ResolveCellRequest
 	(*ResolveCellResponse)(nil),     // 11: umbra.agent.ResolveCellResponse
-	(*ledgerpb.Registration)(nil),   // 12: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 13: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 14: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 15: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 16: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 17: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 18: umbra.ledger.Refusal
+	nil,                             // 12: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	(*ledgerpb.Registration)(nil),   // 13: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 14: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 15: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 16: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 17: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 18: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 19: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
-	12, // 0: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
-	3,  // 1: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
-	13, // 2: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
-	5,  // 3: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	7,  // 4: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	9,  // 5: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	8,  // 6: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	14, // 7: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	15, // 8: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	16, // 9: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	6,  // 10: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	17, // 11: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	18, // 12: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 13: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 14: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	10, // 15: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 16: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	4,  // 17: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	11, // 18: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	13, // 1: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	3,  // 2: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
+	14, // 3: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	5,  // 4: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
+	7,  // 5: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	9,  // 6: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	8,  // 7: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	15, // 8: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	16, // 9: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	17, // 10: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	6,  // 11: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	18, // 12: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	19, // 13: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 14: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 15: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	10, // 16: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 17: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	4,  // 18: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	11, // 19: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -940,7 +955,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,9 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 	return edited, edited.Validate()
 }
 
+// WasRestored reports whether d descends from a result of EditForRestore.
+func (d Directory) WasRestored() bool { return d.Revision >= restoreRevisionGap }
+
 // RaiseGenerations makes the new certificates of d, which is being edited for a restore, outlast every revocation before now.
 func (d Directory) RaiseGenerations(now time.Time) {
 	d.RevokedNodes[minGenerationKey] = max(d.RevokedNodes[minGenerationKey], uint64(now.UnixMicro()))

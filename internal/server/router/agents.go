@@ -36,7 +36,11 @@ func (r *Router) RegisterAgentService(registrar grpc.ServiceRegistrar) {
 func (s *agentService) LocatePlatforms(ctx context.Context, request *agentpb.LocatePlatformsRequest) (*agentpb.LocatePlatformsResponse, error) {
 	response := &agentpb.LocatePlatformsResponse{}
 	for _, platform := range request.Platforms {
-		shardID, err := s.router.config.AuthorizeAgent(ctx, "", platform)
+		var previousShard *uint32
+		if shardID, isKnown := request.PreviousShards[platform]; isKnown {
+			previousShard = &shardID
+		}
+		shardID, err := s.router.config.AuthorizeAgent(ctx, "", platform, previousShard)
 		if err != nil {
 			return nil, err
 		}
@@ -114,7 +118,7 @@ func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32
 	if registration.Cell == "" || registration.Platform == "" || registration.Agent == nil {
 		return errors.New("a registration requires cell, platform and agent")
 	}
-	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform)
+	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform, &shardID)
 	if err != nil {
 		return errors.New(status.Convert(err).Message())
 	}
