@@ -318,6 +318,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
+| A restore discards a result that has not been copied | [bug-restore-discards-uncopied-result](bug-restore-discards-uncopied-result.md) |
 | A restore gave a transferred request ID two tasks | [bug-restore-duplicates-transferred-request](bug-restore-duplicates-transferred-request.md) |
 | A restored stage read an earlier producer | [bug-restore-earlier-producer](bug-restore-earlier-producer.md) |
 | A restore gave a requeued stage an empty input | [bug-restore-empties-input](bug-restore-empties-input.md) |
@@ -330,6 +331,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore revived an old limit | [bug-restore-old-limit](bug-restore-old-limit.md) |
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
+| A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
+| A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
 | Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |
