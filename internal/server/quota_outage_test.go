@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
@@ -20,6 +21,9 @@ func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
 	require.Value(c.tenant.Submit(ctx, c.findRequestID(0), newTestSpec(400, "p0")))
 
 	require.WaitUntil(t, "shard 0 has 400 W, and half of the 200 W that the available shards have left", func() bool {
+		// Without an agent the task never starts, and the shares are even again after the next visit.
+		registration := &ledgerpb.Registration{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}
+		require.Value(c.nodes["s0"].server.shards.Execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: registration}}))
 		accounts := require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2))
 		return accounts[0].Share.RunningPower == 500e3 && accounts[1].Share.RunningPower == 100e3
 	})
