@@ -68,6 +68,10 @@ type waiter struct {
 	tenantEntry          poolEntry
 	// moveConfirmedAt is when the delay of confirmMove ends.
 	moveConfirmedAt int64
+	// shareWaitEnd is when a critical task in tierOverQuota stops waiting for the quota of other shards.
+	shareWaitEnd int64
+	// promotedPriority is the index at which it counts in tenant.promotedCounts, or 0.
+	promotedPriority umbrav1.Priority
 }
 
 func newBacklog() backlog {
@@ -178,6 +182,7 @@ func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 		}
 	}
 	p.setTier(w, task, tierUnqueued, w.isSelected)
+	p.tenants.endPromotion(w)
 	w.retry.remove()
 	w.deadlineTimer.remove()
 	delete(p.backlog.waiters, task.Id)
@@ -188,6 +193,7 @@ func (p *Planner) setDeadlineTimer(w *waiter, time int64) {
 }
 
 func (p *Planner) setRetry(w *waiter, time int64) {
+	p.tenants.endPromotion(w)
 	list := &p.backlog.retries
 	if w.isRetryOptional {
 		list = &p.backlog.optionalRetries
@@ -435,7 +441,7 @@ func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
 		p.setTier(w, old, p.findWaiterTier(old, w.owner, w), nominee.start.isSelected())
 	}
 	p.scheduleRetry(now, w, old)
-	p.awaitQuotaSaves(now, old, nominee.quotaSaves)
+	p.awaitQuotaYield(now, old, nominee.quotaWait)
 }
 
 // commitRetry commits tasks, which replace the waiter of old.

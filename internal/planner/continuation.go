@@ -20,7 +20,7 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		return
 	}
 	if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked && !ledger.IsOverrunning(old) {
-		p.awaitQuotaSaves(now, old, p.listQuotaSaves(now, old, p.listQuotaVictims(now, old, p.getTenant(old.Tenant))))
+		p.awaitQuotaYield(now, old, p.planQuotaPreemption(now, old, p.getTenant(old.Tenant)))
 	}
 	if p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task) {
 		_ = p.committer.CommitTasks(now, task)

@@ -117,6 +117,9 @@ func (p *Planner) Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCo
 // DecideOrReject gives task, a new record that has lost its instance or its
 // cell, its next decision. It rejects a task that has no time left to be deferred.
 func (p *Planner) DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {
+	if reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
+		p.trimExtension(task)
+	}
 	if lifecycle.GetReservationEnd(task) > now || now < lifecycle.ComputeExpiry(task) {
 		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: reason})
 	} else {

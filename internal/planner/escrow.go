@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // A quota limits a tenant in the whole cluster, and a shard enforces its share.
@@ -134,7 +135,7 @@ func (p *Planner) ListQuotaWaiters(name string) (uses []*ledgerpb.QuotaUse) {
 		if w := entry.waiter; w.tier == tierOverQuota && !w.isAboveQuota {
 			task := p.state.Task(w.id)
 			uses = append(uses, &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: task.Spec.Duration,
-				Priority: task.Spec.Priority, Rank: w.rank, HasStarted: task.StartedAt != 0})
+				Priority: task.Spec.Priority, Rank: w.rank, HasStarted: mayOvertakeQuotaWaiters(task), Slack: lifecycle.ComputeExpiry(task) - p.getTime()})
 		}
 	}
 	return uses

@@ -20,8 +20,8 @@ type nomination struct {
 	cause   lifecycle.Cause
 	// start is the estimate for a task that must wait, or 0 if there is no basis for one.
 	start estimate
-	// quotaSaves holds the jobs that must save their state before the task takes their quota.
-	quotaSaves []*ledgerpb.Task
+	// quotaWait is what a critical task waits for before it takes quota from other tasks.
+	quotaWait quotaYield
 }
 
 // checkPolicy returns why the task may not get a reservation now, whatever is free.
@@ -59,12 +59,12 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
 		return nomination{cause: cause}
 	}
-	if quotaVictims := p.listQuotaVictims(now, task, owner); quotaVictims != nil {
+	if plan := p.planQuotaPreemption(now, task, owner); plan.victims != nil || plan.waitEnd != 0 {
 		if nominee := p.nominateForTarget(now, task, owner); nominee.cell != nil {
-			if saves := p.listQuotaSaves(now, task, quotaVictims); len(saves) > 0 {
-				return nomination{cause: cause, start: estimate(now + p.estimateSaveTime(saves[0])), quotaSaves: saves}
+			if plan.waitEnd != 0 {
+				return nomination{cause: cause, start: estimate(plan.waitEnd), quotaWait: plan}
 			}
-			nominee.victims = mergeRevisions(quotaVictims, nominee.victims)
+			nominee.victims = mergeRevisions(plan.victims, nominee.victims)
 			return nominee
 		}
 	}

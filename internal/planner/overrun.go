@@ -57,27 +57,46 @@ func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) bool {
 	if owner.limits.reservedWork == 0 {
 		return true
 	}
-	freeWork := owner.limits.reservedWork/1000 - owner.reservedWork
+	limit := p.getHeldLimits(owner).reservedWork
+	freeWork := limit/1000 - owner.reservedWork
 	if old := p.state.Task(task.Id); holdsReservation(old) {
 		freeWork += computeQuotaWork(old)
 	}
 	extension, maxTime := ledger.ComputeTotalWork(task)/spec.Power-runTime, 1000*max(0, freeWork)/spec.Power
-	minTime := min(extension, minQuotaExtension, max(1, owner.limits.reservedWork/spec.Power))
+	minTime := min(extension, minQuotaExtension, max(1, limit/spec.Power))
 	if maxTime < extension {
 		task.ExtraWork = spec.Power * (runTime + max(minTime, maxTime) - spec.Duration)
 	}
 	return maxTime >= minTime
 }
 
-// suspendForQuota commits task, a new record whose extension exceeds the free energy quota, without its reservation.
+// trimExtension drops the unused extension of task, a new record of a job that yielded
+// its quota, if the job is stopped and would otherwise exceed the energy quota by itself.
+func (p *Planner) trimExtension(task *ledgerpb.Task) {
+	if _, isExceeded := p.checkQuotaSize(task); isExceeded && !ledger.IsStarted(task) {
+		task.ExtraWork = min(task.ExtraWork, max(0, task.WorkDone+task.Spec.Power*(minQuotaExtension-task.Spec.Duration)))
+	}
+}
+
+// suspendForQuota commits task, a new record whose extension exceeds the free energy quota, and takes its quota.
 // It changes nothing while the job moves, or may still exit in the padding of its profile.
 func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Result {
 	if task.Move != nil || task.WorkTime < lifecycle.GetReservationEnd(task) {
 		return commit.EmptyResult
 	}
-	lifecycle.ReplaceProfile(now, task, nil)
-	lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED})
-	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+	if spec := task.Spec; spec.ForbidSuspension && spec.StopGracePeriod > 0 && !ledger.IsOverrunning(task) {
+		// The job needs power to handle its stop signal.
+		extraWork := task.ExtraWork
+		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
+		if _, isContinued := p.continueTask(now, task, preemptNone); !isContinued {
+			task.ExtraWork = extraWork
+		}
+	}
+	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+	if holder := p.state.Task(task.Id); holdsReservation(holder) {
+		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, toMicrojoules(computeQuotaWork(holder)), 0))
+	}
+	return result
 }
 
 // computeRunTime returns the milliseconds at full power that a started task has used of its work by now.

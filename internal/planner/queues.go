@@ -160,6 +160,9 @@ func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier, isSelecte
 	}
 	p.fleet.dequeueWaiter(w)
 	p.tenants.countWaiter(w, task.Spec, -1)
+	if target == tierOverQuota && w.tier != target {
+		w.shareWaitEnd = p.getTime() + shareTimeout
+	}
 	w.tier, w.isSelected, w.isAboveQuota = target, isSelected, false
 	p.fleet.enqueueWaiter(w, task.Spec)
 	p.tenants.countWaiter(w, task.Spec, 1)
@@ -180,6 +183,24 @@ func (p *Planner) updateAboveQuota(w *waiter, task *ledgerpb.Task) {
 func (w *waiter) countOverQuota(spec *ledgerpb.Spec, sign int) {
 	if w.tier == tierOverQuota && !w.isAboveQuota {
 		w.owner.overQuotaCounts[spec.Priority] += sign
+	}
+}
+
+// beginPromotion keeps the freed quota from lower priorities until the waiter's retry, which is due.
+func (w *waiter) beginPromotion(spec *ledgerpb.Spec) {
+	w.promotedPriority = spec.Priority
+	w.owner.promotedCounts[spec.Priority]++
+}
+
+func (t *tenantIndex) endPromotion(w *waiter) {
+	priority, owner := w.promotedPriority, w.owner
+	if priority == 0 {
+		return
+	}
+	w.promotedPriority = 0
+	owner.promotedCounts[priority]--
+	if slices.Max(owner.overQuotaCounts[:priority]) > 0 {
+		t.markUnderShare(owner)
 	}
 }
 
@@ -374,6 +395,7 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 		}
 		if w.tier == tierOverQuota {
 			p.setRetry(w, now)
+			w.beginPromotion(task.Spec)
 		}
 		if ledger.IsStarted(task) {
 			// Its retry tries its own cell before any other may pull it.

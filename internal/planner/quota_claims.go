@@ -15,6 +15,27 @@ import (
 // maxCriticalClaims bounds the placements that ListCriticalClaims tries.
 const maxCriticalClaims = 32
 
+// Times, in milliseconds.
+const (
+	// shareTimeout bounds the wait of a claim for the servers, which move no share while shard 0 is down.
+	shareTimeout = 3_000
+	// shareRaiseDelay allows for the step in which the servers raise shares after they have reclaimed quota.
+	shareRaiseDelay = 250
+)
+
+// computeShareWaitEnd returns until when a critical task that exceeds limits takes no quota on this shard, because others may have unused quota.
+func (p *Planner) computeShareWaitEnd(now int64, task *ledgerpb.Task, limits quota) int64 {
+	total := p.getTotalQuota(task.Tenant)
+	if p.state.Policy().ShardCount <= 1 || limits.runningPower >= total.RunningPower && limits.reservedWork >= total.ReservedWork {
+		return 0
+	}
+	waitEnd := now + shareTimeout
+	if w := p.backlog.waiters[task.Id]; w != nil && w.tier == tierOverQuota {
+		waitEnd = w.shareWaitEnd
+	}
+	return min(waitEnd, lifecycle.ComputeExpiry(task)-minQuotaWaitSlack)
+}
+
 func toMicrojoules(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
 
 // MeasureReclaimableQuota returns the power and the work that one reclaimQuota can take from the tenant's tasks.
@@ -76,25 +97,29 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 		return result
 	}
 	if command.ReclaimTo != nil {
-		p.reclaimQuota(now, share.Tenant, command.ReclaimTo)
+		p.reclaimQuota(now, share.Tenant, command.ReclaimTo, command.ReclaimSlack)
 	}
 	for _, w := range p.listCriticalQuotaWaiters(now, p.getTenant(share.Tenant)) {
+		if command.ReclaimTo != nil {
+			// The unused quota of all shards is too little.
+			w.shareWaitEnd = min(w.shareWaitEnd, now+shareRaiseDelay)
+		}
 		p.setRetry(w, now)
 	}
 	return result
 }
 
 // reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within the power and the work of limits.
-func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota) {
+func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota, slack int64) {
 	owner := p.getTenant(name)
 	if owner.quotaHolders == nil {
 		return
 	}
 	total, power, work := p.getTotalQuota(name), owner.reserved.Power, owner.reservedWork
 	var victims []*ledgerpb.Task
+	var cause lifecycle.Cause
 	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
 		const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
-		var cause lifecycle.Cause
 		switch {
 		case total.RunningPower > 0 && power > limits.RunningPower:
 			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, limits.RunningPower)
@@ -103,11 +128,9 @@ func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota) {
 		default:
 			return false
 		}
-		victims = append(victims, p.releaseQuota(now, p.state.Task(holder.id), cause))
+		victims = append(victims, p.state.Task(holder.id))
 		power, work = power-holder.power, work-holder.work
 		return len(victims) < maxQuotaVictims
 	})
-	if len(victims) > 0 {
-		_ = p.committer.CommitTasks(now, victims...)
-	}
+	p.takeQuota(now, victims, slack, cause)
 }

@@ -77,21 +77,31 @@ func (p *Planner) indexQuotaHolders() {
 }
 
 // hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
-// A task that has started has work to lose, and does not yield.
 func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
-	return t.demoted != nil && task.StartedAt == 0 && slices.Max(t.overQuotaCounts[task.Spec.Priority+1:]) > 0
+	higher := task.Spec.Priority + 1
+	return slices.Max(t.overQuotaCounts[higher:])+slices.Max(t.promotedCounts[higher:]) > 0 && !mayOvertakeQuotaWaiters(task)
 }
 
-// listQuotaVictims returns the next revisions of the tenant's tasks that must yield their
-// quota to task, or nil if it is not critical, may not start yet, or would still exceed the quota.
-func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
+// mayOvertakeQuotaWaiters holds for a task that has started, and so has work to lose, unless it was stopped to free its quota.
+func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) || task.StartedAt != 0 && task.Decision.GetReason() != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
+}
+
+// getHeldLimits returns the tenant's share, raised to what it holds within its total. No other shard gets that part before it is free.
+func (p *Planner) getHeldLimits(owner *tenant) quota {
+	limits, total := owner.limits, p.getTotalQuota(owner.name)
+	limits.runningPower = max(limits.runningPower, min(owner.reserved.Power, total.RunningPower))
+	limits.reservedWork = max(limits.reservedWork, min(toMicrojoules(owner.reservedWork), total.ReservedWork))
+	return limits
+}
+
+// planQuotaPreemption returns how the tenant's other tasks yield their quota to task.
+// The plan is empty if task is not critical, may not start yet, or would still exceed the quota.
+func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *tenant) quotaYield {
 	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !lifecycle.IsImmediate(now, task.Spec.EarliestStart) {
-		return nil
+		return quotaYield{}
 	}
-	limits, usage, total := owner.limits, *owner, p.getTotalQuota(owner.name)
-	// A share may be below what the shard holds. No other shard gets that part before it is free.
-	limits.runningPower = max(limits.runningPower, min(usage.reserved.Power, total.RunningPower))
-	limits.reservedWork = max(limits.reservedWork, min(toMicrojoules(usage.reservedWork), total.ReservedWork))
+	limits, usage := p.getHeldLimits(owner), *owner
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := limits.findExcess(task, &usage)
@@ -104,13 +114,16 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 	})
 	p.committer.AddCost(int64(len(victimIDs) / 4))
 	if isExceeded {
-		return nil
+		return quotaYield{}
 	}
-	var victims []*ledgerpb.Task
+	if waitEnd := p.computeShareWaitEnd(now, task, limits); now < waitEnd {
+		return quotaYield{waitEnd: waitEnd}
+	}
+	var holders []*ledgerpb.Task
 	for _, id := range victimIDs {
-		victims = append(victims, p.releaseQuota(now, p.state.Task(id), lastCause))
+		holders = append(holders, p.state.Task(id))
 	}
-	return victims
+	return p.planQuotaYield(now, holders, lifecycle.ComputeExpiry(task)-now, lastCause)
 }
 
 // claimQuota reports whether a started task can have its quota, and returns the next revisions of the tasks that yield it.
@@ -119,10 +132,7 @@ func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemptionLev
 	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemptNone || ledger.IsOverrunning(task) {
 		return nil, !isBlocked
 	}
-	victims := p.listQuotaVictims(now, task, owner)
-	if len(p.listQuotaSaves(now, task, victims)) > 0 {
-		return nil, false
-	}
+	victims := p.planQuotaPreemption(now, task, owner).victims
 	return victims, victims != nil
 }
 
@@ -138,6 +148,7 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
 	lifecycle.WithdrawReservation(now, task)
+	p.trimExtension(task)
 	if p.findEvictionTime(now, task) != Never {
 		// The decision's cause is the only record of a scheduled eviction.
 		blockingCause = lifecycle.GetCause(task)

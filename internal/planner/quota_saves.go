@@ -13,18 +13,37 @@ import (
 // minUnsavedTime is the least run time, in milliseconds, that is worth a save. It keeps a job that has just restarted from delaying the critical task again.
 const minUnsavedTime = 1_000
 
+// minQuotaWaitSlack is the slack, in milliseconds, at which a critical task stops waiting and takes its quota.
+const minQuotaWaitSlack = 2*minRetryDelay + minShortenedSaveTime
+
 func isSavingForQuota(task *ledgerpb.Task) bool {
 	return task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 }
 
-// listQuotaSaves returns the present records of those victims, which are next revisions, whose save the task waits for.
-func (p *Planner) listQuotaSaves(now int64, task *ledgerpb.Task, victims []*ledgerpb.Task) (saves []*ledgerpb.Task) {
-	for _, victim := range victims {
-		if old := p.state.Task(victim.Id); p.needsQuotaSave(now, old) && now+2*minRetryDelay+minShortenedSaveTime < lifecycle.ComputeExpiry(task) {
-			saves = append(saves, old)
+// quotaYield is how tasks give up their quota: now, or after a wait.
+type quotaYield struct {
+	// victims holds the next revisions of the tasks that yield now.
+	victims []*ledgerpb.Task
+	// waitEnd is the latest end of the wait, or 0 without one. saves holds the jobs that save their state during it.
+	waitEnd int64
+	saves   []*ledgerpb.Task
+}
+
+// planQuotaYield is the only way to take quota from holders. slack is the milliseconds
+// until the task that needs it expires, and blockingCause is that task's. It changes nothing.
+func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) (plan quotaYield) {
+	for _, holder := range holders {
+		if slack > minQuotaWaitSlack && p.needsQuotaSave(now, holder) {
+			plan.saves = append(plan.saves, holder)
+			plan.waitEnd = max(plan.waitEnd, now+min(p.estimateSaveTime(holder), slack-minQuotaWaitSlack))
 		}
 	}
-	return saves
+	if plan.waitEnd == 0 {
+		for _, holder := range holders {
+			plan.victims = append(plan.victims, p.releaseQuota(now, holder, blockingCause))
+		}
+	}
+	return plan
 }
 
 // needsQuotaSave reports whether taking the task's quota now would discard work that a save can still keep.
@@ -37,14 +56,29 @@ func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
 		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence)/task.Spec.Power >= minUnsavedTime
 }
 
-// awaitQuotaSaves begins the saves that have not begun, and has the task, which is a waiter, try again soon.
-func (p *Planner) awaitQuotaSaves(now int64, task *ledgerpb.Task, saves []*ledgerpb.Task) {
-	for _, victim := range saves {
-		if victim.Move == nil {
-			p.migrations.StartMove(now, victim, lifecycle.Placement{}, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED)
+// startQuotaSaves begins those saves of plan that have not begun, and reports whether any is in progress.
+func (p *Planner) startQuotaSaves(now int64, plan quotaYield) (isSaving bool) {
+	for _, holder := range plan.saves {
+		if holder.Move != nil || p.migrations.StartMove(now, holder, lifecycle.Placement{}, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
+			isSaving = true
 		}
 	}
-	if w := p.backlog.waiters[task.Id]; len(saves) > 0 {
-		p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay))
+	return isSaving
+}
+
+// takeQuota runs planQuotaYield where no task of this shard starts in the same transaction.
+func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) {
+	if len(holders) > 0 && !p.startQuotaSaves(now, p.planQuotaYield(now, holders, slack, blockingCause)) {
+		_ = p.committer.CommitTasks(now, p.planQuotaYield(now, holders, 0, blockingCause).victims...)
 	}
+}
+
+// awaitQuotaYield begins the wait of plan, if it has one, and has the task, which is a waiter, try again soon.
+func (p *Planner) awaitQuotaYield(now int64, task *ledgerpb.Task, plan quotaYield) {
+	if plan.waitEnd == 0 {
+		return
+	}
+	p.startQuotaSaves(now, plan)
+	w := p.backlog.waiters[task.Id]
+	p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay, plan.waitEnd))
 }

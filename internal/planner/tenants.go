@@ -70,6 +70,8 @@ type tenant struct {
 	isUnderShare bool
 	// overQuotaCounts counts the waiters in tierOverQuota without isAboveQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
+	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
+	promotedCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// quotaHolders has the tasks from which a critical one can take quota. It is nil without a hard quota.
 	quotaHolders *btree.BTreeG[quotaHolder]
 }

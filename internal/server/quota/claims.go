@@ -35,6 +35,7 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 	var claimants, others []int
 	for shard := range accounts {
 		account := &accounts[shard]
+		account.claimSlack = maxAmount
 		for _, claim := range account.criticalClaims {
 			if exceedsTotal(claim, 0) || exceedsTotal(claim, 1) {
 				continue
@@ -44,6 +45,7 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 				return use.Power == claim.RunningPower && use.Work == claim.ReservedWork
 			}
 			if index := slices.IndexFunc(account.waiters, isClaim); index >= 0 {
+				account.claimSlack = min(account.claimSlack, account.waiters[index].Slack)
 				account.waiters = slices.Delete(slices.Clone(account.waiters), index, index+1)
 			}
 			AddAmounts(account.Held, claim)
@@ -71,4 +73,9 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 		}
 	}
 	return accounts, mustYield
+}
+
+// computeReclaimSlack returns the least slack that a claim of granted, a result of grantCriticalClaims, has at the next round.
+func computeReclaimSlack(granted []Account) int64 {
+	return slices.MinFunc(granted, func(a, b Account) int { return cmp.Compare(a.claimSlack, b.claimSlack) }).claimSlack - RoundInterval.Milliseconds()
 }

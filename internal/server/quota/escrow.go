@@ -57,7 +57,7 @@ type Escrow struct {
 	mutex sync.Mutex
 	// remaining holds the totals that the rotation of ReconcileShards has yet to visit.
 	remaining []*ledgerpb.Quota
-	// mutex guards outage.budgets.
+	// mutex guards outage.budgets and outage.usageBounds.
 	outage outage
 }
 
@@ -72,6 +72,8 @@ type Account struct {
 	waiters, holders []*ledgerpb.QuotaUse
 	// hasGrant is set once Held includes a task that still waits.
 	hasGrant bool
+	// claimSlack is the least slack of the granted claims, in milliseconds.
+	claimSlack int64
 	// sequence is the shard's at the read.
 	sequence uint64
 }
@@ -156,13 +158,14 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		if len(shards) < int(shardCount) {
-			if total, isDefault = e.outage.limitTotal(total, accounts, shardCount), false; total == nil {
+			if total, isDefault = e.outage.limitTotal(total, accounts, shards, shardCount), false; total == nil {
 				return false, nil
 			}
 		} else {
 			delete(e.outage.budgets, tenant)
 		}
 		shares := computeShares(total, accounts, isRaising)
+		e.outage.recordUsageBounds(shards, accounts, shares)
 		granted, mustYield := grantCriticalClaims(total, accounts)
 		if err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
@@ -173,7 +176,7 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			}
 			command := newShareCommand(accounts[index].sequence, shares[index])
 			if reclaimsQuota {
-				command.ReclaimTo = granted[index].Held
+				command.ReclaimTo, command.ReclaimSlack = granted[index].Held, computeReclaimSlack(granted)
 			}
 			_, err := e.Shards.Execute(ctx, shards[index], command)
 			return err
@@ -200,6 +203,7 @@ func isIdle(position Account) bool {
 
 // releaseShares returns a tenant whose shares are even to the default. The caller is within RunChange.
 func (e *Escrow) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
+	delete(e.outage.usageBounds, tenant)
 	accounts, own, err := e.readEscrow(ctx, tenant, listShards(shardCount))
 	empty := &ledgerpb.Quota{Tenant: tenant}
 	if err != nil || !proto.Equal(own, empty) {

@@ -50,13 +50,19 @@ func grantWaiters(total *ledgerpb.Quota, accounts []Account) {
 	if first == nil {
 		return
 	}
-	// A shard with waiters would reuse what its tasks free. A share below the held amount stops that, and revokes nothing.
+	// Any other shard would reuse what its tasks free, also for one that does not wait yet, such as the next stage
+	// of a pipeline. A share below the held amount stops that, and revokes nothing.
 	for index, shortfall := range [...]int64{first.Power - max(0, spare[0]), first.Work - max(0, spare[1])} {
+		if shortfall <= 0 {
+			continue
+		}
 		for shard, account := range accounts {
-			if held := listClaimedDimensions(account.Held)[index]; shortfall > 0 && shard != first.shard && len(account.waiters) > 0 && !account.hasGrant {
-				*held, shortfall = max(0, *held-shortfall), shortfall-*held
+			if held := listClaimedDimensions(account.Held)[index]; shard != first.shard && !account.hasGrant {
+				*held = max(0, *held-shortfall)
 			}
 		}
+		// Nothing is left to spread over the other shards.
+		*listClaimedDimensions(accounts[first.shard].waiting)[index] = maxAmount
 	}
 }
 
