@@ -1,6 +1,10 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/planner/migration"
+)
 
 func TestGracePeriodAdvancesTheMaintenanceMoveOfNoOtherJob(t *testing.T) {
 	s := newTestShard(t, 3, 2)
@@ -17,4 +21,16 @@ func TestGracePeriodAdvancesTheMaintenanceMoveOfNoOtherJob(t *testing.T) {
 	s.advance(92 * second)
 	s.expectSuccessInPlace("short")
 	expectEqual(t, "long is moving 8 s before the window", s.tasks["long"].Move != nil, true)
+}
+
+func TestGracePeriodsBeforeAMaintenanceRunConcurrentlyAndBlockNoOtherMove(t *testing.T) {
+	const jobCount = migration.MaxConcurrentMoves + 6
+	s := newTestShard(t, 4, 1)
+	s.submitMany("signalled", jobCount, 10, hour, 24*hour, asProgram, withSmallState, withGracePeriod(minute), onCell("p0-c0"))
+	s.submit("automatic", 10, hour, 24*hour, asCrashSafeProgram, asBatch, withSmallState, onCell("p0-c0"))
+	s.scheduleMaintenance("p0-c0", 15*second, 10*minute)
+	s.advance(7 * second)
+	for _, requestID := range append(listRequestIDs("signalled", jobCount), "automatic") {
+		expectEqual(t, requestID+" is moving", s.tasks[requestID].Move != nil, true)
+	}
 }

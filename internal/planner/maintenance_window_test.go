@@ -68,3 +68,15 @@ func TestDrainLeadCountsTheCellsThatShareTheBackplane(t *testing.T) {
 	s.advance(notice - cellCount*wireTime)
 	expectEqual(t, "draining", s.state.Cell("p0-c0").Record.Draining, true)
 }
+
+func TestEstimateCountsACellFromTheEndOfItsMaintenance(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.scheduleMaintenance("p0-c0", 5*second, minute)
+	end := s.state.Cell("p0-c0").Record.MaintenanceWindows[0].End
+	decision := s.submit("job", 100, minute, hour, onPlatform("p0")).Decision
+	if decision.WindowUnlikely || decision.WindowStart < end || decision.WindowStart > end+15*second {
+		t.Errorf("decision = %v, expected a likely start shortly after %d", decision, end)
+	}
+	s.advance(end + 2*second - s.now)
+	s.expectFirstInstanceRunning("job")
+}

@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // addReservation subtracts segments from supply, which may be nil, multiplied by sign.
@@ -34,7 +35,8 @@ type supplyChange struct{ time, watts int64 }
 
 // listSupplyChanges appends to changes when and by how many watts the limit that the cell, which may be nil, offers to new tasks changes.
 func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChange {
-	if !ledger.IsSchedulable(cell) || cell.Cordoned {
+	isInMaintenance := lifecycle.IsDrainedOnlyForMaintenance(cell, Never)
+	if !isInMaintenance && (!ledger.IsSchedulable(cell) || cell.Cordoned) {
 		return changes
 	}
 	var previous int64
@@ -43,8 +45,13 @@ func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChan
 		changes, previous = append(changes, supplyChange{time, watts - previous}), watts
 	}
 	if len(cell.MaintenanceWindows) > 0 {
+		var availableAt int64
+		if isInMaintenance {
+			availableAt = cell.MaintenanceWindows[0].End
+			addStep(0, 0)
+		}
 		for _, limit := range ledger.ComputeCustomerLimits(cell) {
-			addStep(limit.Start, limit.Load.Power)
+			addStep(max(availableAt, limit.Start), limit.Load.Power)
 		}
 	} else {
 		for _, step := range cell.Limits {

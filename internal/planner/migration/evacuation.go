@@ -41,7 +41,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	pipeline, isFull := m.MeasurePipeline(now, cell.Name), false
 	costLimit := m.committer.GetCost() + commit.TickCost
 	for _, task := range queue {
-		if ledger.NeedsObject(task.Spec) {
+		if ledger.NeedsObject(task.Spec) && !m.isSignalledForMaintenance(now, task) {
 			isFull = isFull || pipeline.IsFullFor(task) // No job overtakes one that waits for a shorter pipeline.
 			if isFull {
 				continue

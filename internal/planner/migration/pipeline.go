@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // The moves out of a platform form a pipeline, and admission to it is the only queue of moves. A source's
@@ -42,6 +43,9 @@ func (m *Manager) MeasurePipeline(now int64, cellName string) Pipeline {
 	for _, id := range ids {
 		task := m.state.Task(id)
 		total.ByteCount += m.EstimateMoveBytes(task)
+		if now < task.Move.StartedAt+task.Spec.StopGracePeriod && m.isSignalledForMaintenance(now, task) {
+			total.moveCount--
+		}
 		receiver, percent := task.Move.Chain[0], m.estimateLinkPercent(now, task.Move)
 		// A receiver that is short of heat divides its rate among its moves.
 		if _, isCounted := total.linkPercents[receiver]; !isCounted || percent == 100 {
@@ -50,6 +54,12 @@ func (m *Manager) MeasurePipeline(now int64, cellName string) Pipeline {
 		}
 	}
 	return total
+}
+
+// isSignalledForMaintenance reports whether a move of the task has a grace period in a maintenance drain. The lead of
+// that drain allows for one grace period and the wire time of all jobs, so such a move neither waits for a slot nor holds one meanwhile.
+func (m *Manager) isSignalledForMaintenance(now int64, task *ledgerpb.Task) bool {
+	return lifecycle.GetGracePeriod(now, task) > 0 && m.state.Cell(task.Cell).Record.DrainsForMaintenance && !m.isFailing(task.Cell)
 }
 
 // estimateLinkPercent returns the share of the link at which the chain's hottest member can receive.
