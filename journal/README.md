@@ -219,6 +219,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
+| Grace periods in sequence outlasted a maintenance drain | [bug-grace-periods-outlast-drain](bug-grace-periods-outlast-drain.md) |
 | A cancellation by filter needed shard 0 | [bug-group-cancellation-needs-first-shard](bug-group-cancellation-needs-first-shard.md) |
 | New groups went to a shard without cells | [bug-group-on-shard-without-cells](bug-group-on-shard-without-cells.md) |
 | State that left a failing cell had one healthy copy, and was never acknowledged | [bug-handoff-with-one-copy](bug-handoff-with-one-copy.md) |
@@ -244,6 +245,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job that started late could not finish during an outage | [bug-late-start-not-reported](bug-late-start-not-reported.md) |
 | An image lost a file behind a symlink that its layer removed | [bug-layer-follows-removed-symlink](bug-layer-follows-removed-symlink.md) |
 | A leader that cells could not reach fenced them | [bug-leader-cut-off-from-cells](bug-leader-cut-off-from-cells.md) |
+| A task was called unlikely during a short maintenance | [bug-maintenance-marks-task-unlikely](bug-maintenance-marks-task-unlikely.md) |
 | A second silent server delayed a relayed session until the fence | [bug-relay-after-fence](bug-relay-after-fence.md) |
 | A leader with a damaged store kept leading | [bug-leader-with-damaged-store](bug-leader-with-damaged-store.md) |
 | A task of 0.1.0 repeated its output after a move | [bug-legacy-task-repeats-output](bug-legacy-task-repeats-output.md) |
