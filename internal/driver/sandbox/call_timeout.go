@@ -67,6 +67,17 @@ func (c systemCall) findSocketTimeout(threadID int) time.Duration {
 	return 0
 }
 
+// restartsTimeout reports whether progress gives r a new timeout. Linux has one for a whole receive or TCP send, and one for each buffer of other transfers.
+func (r remainder) restartsTimeout(threadID int) bool {
+	switch r.number {
+	case unix.SYS_RECVFROM, unix.SYS_RECVMSG:
+		return false
+	case unix.SYS_WRITE, unix.SYS_SENDTO:
+		return inspectSocket(threadID, r.arguments[0]).family == unix.AF_UNIX
+	}
+	return true
+}
+
 func convertTimeout(seconds, nanoseconds uint64) time.Duration {
 	return time.Duration(min(seconds, maxTimeoutSeconds))*time.Second + time.Duration(nanoseconds)
 }

@@ -25,8 +25,9 @@ type threadStop struct {
 	isResultFinal bool
 	// stoppedAt is a value of readMonotonicClock.
 	stoppedAt time.Duration
-	// timeout is that of a continuation that the stop has interrupted before any progress.
-	timeout *callTimeout
+	// timeout is that of a continuation that the stop has ended, and hasTransferred is set if that transferred data.
+	timeout        *callTimeout
+	hasTransferred bool
 }
 
 // continuation is a system call that the freezer has injected, to complete one that it has interrupted.
@@ -36,6 +37,8 @@ type continuation struct {
 	remainder  remainder
 	timeout    *callTimeout
 	hasEntered bool
+	// isInterrupted is set once the freezer has asked the thread to stop again.
+	isInterrupted bool
 	// savedScratch is the word at getScratchAddress, if the injected call needs that.
 	savedScratch []byte
 }
@@ -78,9 +81,10 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 	_ = unix.PtraceGetRegs(threadID, &registers) // fails only if the thread was killed
 	_, injectedResult, _ := decodeCall(&registers)
 	_, result, _ := decodeCall(&c.registers)
+	isOverdue := c.timeout != nil && stop.stoppedAt >= c.timeout.deadline
 	switch isRepetition := result < 0; {
 	case injectedResult == restartSystemCall || injectedResult == restartUnlessHandled || injectedResult == -int64(unix.EINTR):
-		stop.isResultFinal = c.timeout != nil && stop.stoppedAt >= c.timeout.deadline
+		stop.isResultFinal = isOverdue
 		if stop.isResultFinal && isRepetition {
 			setCallResult(&c.registers, c.timeout.result)
 		}
@@ -88,12 +92,19 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 	case isRepetition:
 		setCallResult(&c.registers, injectedResult)
 	case injectedResult <= 0 || c.remainder.isPeek:
+	case c.remainder.replacesResult:
+		setCallResult(&c.registers, injectedResult)
+		stop.isResultFinal = isOverdue || !c.isInterrupted && !hasPendingSignal(threadID)
+		return
 	case c.remainder.countAddress != 0:
 		addToCount(threadID, c.remainder.countAddress, uint32(injectedResult))
 	default:
 		setCallResult(&c.registers, result+injectedResult)
 	}
-	stop.isResultFinal, stop.timeout = injectedResult <= 0, nil
+	stop.isResultFinal, stop.hasTransferred = injectedResult <= 0, !c.remainder.isPeek
+	if c.remainder.number == unix.SYS_RECVMMSG || c.remainder.number == unix.SYS_SENDMMSG {
+		stop.timeout = nil // Each message has its own.
+	}
 }
 
 // resumeThread detaches from a stopped thread, unless a call of the thread must be completed first.
@@ -122,7 +133,7 @@ func (c continuations) continueCall(threadID int, stop threadStop, sampler *slee
 	case err != nil || !isReturning:
 	case result > 0:
 		pending.remainder, exists = call.findRemainder(threadID, uint64(result))
-		if exists && pending.timeout == nil {
+		if exists && (pending.timeout == nil || stop.hasTransferred && pending.remainder.restartsTimeout(threadID)) {
 			pending.timeout, _ = pending.remainder.findTimeout(threadID, stop.stoppedAt)
 		}
 		exists = exists && pending.preserveSocketError(threadID)
@@ -210,6 +221,12 @@ func hasHandler(threadID int, signal unix.Signal) bool {
 		return false
 	}
 	return parseSignalMask(readText(getThreadDirectory(threadID)+"/status"), "SigCgt")>>(signal-1)&1 != 0
+}
+
+// hasPendingSignal reports whether a signal that the thread does not block is queued for it or for its process.
+func hasPendingSignal(threadID int) bool {
+	status := readText(getThreadDirectory(threadID) + "/status")
+	return (parseSignalMask(status, "SigPnd")|parseSignalMask(status, "ShdPnd"))&^parseSignalMask(status, "SigBlk") != 0
 }
 
 // parseSignalMask takes the content of /proc/PID/status.

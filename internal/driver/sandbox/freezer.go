@@ -43,9 +43,8 @@ func (f *freezer) freeze() error {
 		return nil
 	}
 	if !f.isFrozen {
-		// Listing the threads of very many processes is slow until they leave the CPUs.
 		for _, id := range listJobProcessIDs() {
-			f.interruptThread(id)
+			f.interruptProcess(id)
 		}
 	}
 	threadIDs := listJobThreads()
@@ -150,6 +149,21 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	return isTraced && thread.state == "D" && f.isWaitingForVforkChild(threadID), isTraced
 }
 
+// interruptProcess stops the main thread last. Once that has stopped, the kernel gives its signals to any thread that has not.
+func (f *freezer) interruptProcess(processID int) {
+	// Listing the threads of very many processes is slow until they leave the CPUs. The directory has two links, and one for each thread.
+	const singleThreadLinkCount = 3
+	var status unix.Stat_t
+	if directory := getProcDirectory(processID) + "/task"; unix.Stat(directory, &status) == nil && status.Nlink > singleThreadLinkCount {
+		for _, threadID := range listNumbers(directory) {
+			if threadID != processID {
+				f.interruptThread(threadID)
+			}
+		}
+	}
+	f.interruptThread(processID)
+}
+
 // interruptThread makes a thread stop, and reports whether this call has begun to trace it, and whether it is traced.
 func (f *freezer) interruptThread(threadID int) (isNew, isTraced bool) {
 	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
@@ -157,6 +171,8 @@ func (f *freezer) interruptThread(threadID int) (isNew, isTraced bool) {
 	isNew = callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
 	if isNew {
 		delete(f.continuations, threadID) // The thread that had this ID has ended, by an exit or by the exec of another.
+	} else if pending := f.continuations[threadID]; pending != nil {
+		pending.isInterrupted = true
 	}
 	return isNew, unix.PtraceInterrupt(threadID) == nil
 }

@@ -20,6 +20,7 @@ const (
 	// memoryDeviceMajor is the major number of /dev/zero, /dev/full, /dev/random and /dev/urandom.
 	memoryDeviceMajor = 1
 	amd64EpollWait    = 232
+	receiveModeFlags  = unix.MSG_WAITALL | unix.MSG_PEEK | unix.MSG_OOB | unix.MSG_ERRQUEUE
 	// messageVectorOffset is that of msg_iov in struct msghdr. msg_iovlen, msg_control and msg_controllen follow it.
 	messageVectorOffset = 16
 	// A struct mmsghdr has batchEntryBytes, with msg_len at batchLengthOffset.
@@ -39,6 +40,8 @@ type remainder struct {
 	countAddress uint64
 	// isPeek is set if the call only waits for data.
 	isPeek bool
+	// replacesResult is set if the call repeats the other, which has consumed no data.
+	replacesResult bool
 }
 
 // findRemainder returns a call that transfers the next part of c's data after doneCount bytes or messages. It
@@ -82,6 +85,12 @@ func (c systemCall) findRemainder(threadID int, doneCount uint64) (next remainde
 	case unix.SYS_SENDTO, unix.SYS_SENDMSG:
 		next.number, flags = unix.SYS_SENDTO, flags&^unix.MSG_FASTOPEN|unix.MSG_NOSIGNAL // A partial send raises no SIGPIPE.
 	case unix.SYS_RECVFROM, unix.SYS_RECVMSG:
+		if flags&receiveModeFlags == unix.MSG_WAITALL|unix.MSG_PEEK {
+			_, length := findNextBuffer(buffers, doneCount)
+			socket := inspectSocket(threadID, a[0])
+			next.replacesResult = true
+			return next, length > 0 && socket.kind == unix.SOCK_STREAM && socket.family != unix.AF_UNIX && !socket.hasPeekOffset // A peek at a Unix socket does not wait.
+		}
 		next.number = unix.SYS_RECVFROM
 	default:
 		return next, false
@@ -116,7 +125,7 @@ func (c systemCall) findBatchRemainder(threadID int, doneCount uint64) (next rem
 		return next, false
 	}
 	countAddress := last.arguments[1] + batchLengthOffset
-	if next, exists = last.findRemainder(threadID, uint64(readCount(threadID, countAddress))); exists {
+	if next, exists = last.findRemainder(threadID, uint64(readCount(threadID, countAddress))); exists && !next.replacesResult {
 		next.countAddress = countAddress
 		return next, true
 	}
@@ -132,7 +141,7 @@ func (c systemCall) isAllOrError(threadID int) bool {
 	case unix.SYS_READ:
 		return fileType == unix.S_IFCHR && unix.Major(status.Rdev) == memoryDeviceMajor
 	case unix.SYS_RECVFROM:
-		return c.arguments[3]&(unix.MSG_WAITALL|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL && inspectSocket(threadID, c.arguments[0]).kind == unix.SOCK_STREAM
+		return c.arguments[3]&receiveModeFlags == unix.MSG_WAITALL && inspectSocket(threadID, c.arguments[0]).kind == unix.SOCK_STREAM
 	default:
 		return fileType == unix.S_IFIFO || fileType == unix.S_IFSOCK || fileType == unix.S_IFCHR
 	}
@@ -177,11 +186,11 @@ func statDescriptor(threadID int, descriptor uint64) (status unix.Stat_t) {
 
 // socketStatus is zero for a descriptor that is no socket.
 type socketStatus struct {
-	family, kind                int
-	receiveTimeout, sendTimeout time.Duration
-	readableBytes               uint64
-	readyEvents                 int16
-	isNonblocking               bool
+	family, kind                 int
+	receiveTimeout, sendTimeout  time.Duration
+	readableBytes                uint64
+	readyEvents                  int16
+	isNonblocking, hasPeekOffset bool
 	// hasQueuedFiles is read after readableBytes.
 	hasQueuedFiles bool
 }
@@ -197,7 +206,7 @@ func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
 		return status
 	}
 	defer unix.Close(duplicate)
-	// None of these calls fails for a connected socket, and a failure leaves zeros.
+	// For a connected socket only SO_PEEK_OFF can fail, and a failure leaves zeros.
 	readTimeout := func(option int) time.Duration {
 		timeout, _ := unix.GetsockoptTimeval(duplicate, unix.SOL_SOCKET, option)
 		return convertTimeout(uint64(timeout.Sec), uint64(timeout.Usec)*uint64(time.Microsecond))
@@ -205,6 +214,8 @@ func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
 	status.family, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	status.kind, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_TYPE)
 	status.receiveTimeout, status.sendTimeout = readTimeout(unix.SO_RCVTIMEO), readTimeout(unix.SO_SNDTIMEO)
+	peekOffset, _ := unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
+	status.hasPeekOffset = peekOffset > 0
 	flags, _ := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
 	requests := []unix.PollFd{{Fd: int32(duplicate), Events: unix.POLLIN | unix.POLLOUT}}
 	_, _ = unix.Poll(requests, 0)
