@@ -202,6 +202,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
 | The engine gave a thread old floating-point registers | [bug-engine-loses-floating-point-state](bug-engine-loses-floating-point-state.md) |
+| A peek in the engine repeated bytes | [bug-engine-peek-repeats-bytes](bug-engine-peek-repeats-bytes.md) |
+| A pause of the engine gave a signal to the wrong thread | [bug-engine-signal-reaches-other-thread](bug-engine-signal-reaches-other-thread.md) |
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
@@ -214,6 +216,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | An overrunning job was fenced without its signal or a save | [bug-overrun-fenced-without-save](bug-overrun-fenced-without-save.md) |
+| A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
+| A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
