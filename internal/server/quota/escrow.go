@@ -72,6 +72,8 @@ type Account struct {
 	waiters, holders []*ledgerpb.QuotaUse
 	// hasGrant is set once Held includes a task that still waits.
 	hasGrant bool
+	// withheld is the part of Held that the shard may not reuse once its tasks free it, or nil.
+	withheld *ledgerpb.Quota
 	// claimSlack is the least slack of the granted claims, in milliseconds.
 	claimSlack int64
 	// sequence is the shard's at the read.

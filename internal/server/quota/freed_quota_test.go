@@ -16,3 +16,26 @@ func TestNoShardReusesFreedQuotaWhileATaskOfAnotherWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestWaiterThatFitsGetsItsWholeShareInOneRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		accounts []Account
+		power    int64
+	}{
+		"beside a least share":             {[]Account{newPowerAccount(333, 0), newPowerAccount(333, 0), newPowerAccount(334, 0)}, 600},
+		"beside a share that is not freed": {[]Account{newPowerAccount(700, 700), newPowerAccount(299, 0), newPowerAccount(1, 0)}, 200},
+	} {
+		test.accounts[1].waiters = []*ledgerpb.QuotaUse{{Power: 600, Rank: 1}}
+		test.accounts[2].waiters = []*ledgerpb.QuotaUse{{Power: test.power}}
+
+		for _, isRaising := range []bool{false, true} {
+			for shard, share := range computeShares(&ledgerpb.Quota{RunningPower: 1000}, test.accounts, isRaising) {
+				test.accounts[shard].Share = share
+			}
+		}
+
+		if actual := test.accounts[2].Share.RunningPower; actual != test.power {
+			t.Errorf("%s: running_power=%d, expected %d", name, actual, test.power)
+		}
+	}
+}

@@ -74,9 +74,16 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		}
 		unclaimed := *limit
 		for shard := range accounts {
+			if isRaising && present[shard] == *listDimensions(leastShare)[index] {
+				// Otherwise another shard would get less than its target, and so too little for its task.
+				present[shard] = 0
+			}
 			unclaimed = max(0, unclaimed-max(present[shard], held[shard]))
 		}
 		for shard, target := range divideAmount(*limit, kept, waiting, sizes) {
+			if withheld := granted[shard].withheld; withheld != nil {
+				target = max(0, target-*listDimensions(withheld)[index])
+			}
 			share := min(target, cmp.Or(present[shard], target))
 			if isRaising {
 				claimed := max(present[shard], held[shard])

@@ -52,17 +52,11 @@ func grantWaiters(total *ledgerpb.Quota, accounts []Account) {
 	}
 	// Any other shard would reuse what its tasks free, also for one that does not wait yet, such as the next stage
 	// of a pipeline. A share below the held amount stops that, and revokes nothing.
-	for index, shortfall := range [...]int64{first.Power - max(0, spare[0]), first.Work - max(0, spare[1])} {
-		if shortfall <= 0 {
-			continue
+	shortfall := &ledgerpb.Quota{RunningPower: max(0, first.Power-max(0, spare[0])), ReservedWork: max(0, first.Work-max(0, spare[1]))}
+	for shard := range accounts {
+		if shard != first.shard && !accounts[shard].hasGrant {
+			accounts[shard].withheld = shortfall
 		}
-		for shard, account := range accounts {
-			if held := listClaimedDimensions(account.Held)[index]; shard != first.shard && !account.hasGrant {
-				*held = max(0, *held-shortfall)
-			}
-		}
-		// Nothing is left to spread over the other shards.
-		*listClaimedDimensions(accounts[first.shard].waiting)[index] = maxAmount
 	}
 }
 

@@ -16,11 +16,11 @@ func TestWaitersOfAllShardsFormOneQueue(t *testing.T) {
 		small       *ledgerpb.QuotaUse
 		expected    [2]int64
 	}{
-		"earlier tasks":                   {0, &ledgerpb.QuotaUse{Priority: standard, Rank: -1, Duration: 100}, [2]int64{100, 400}},
+		"earlier tasks":                   {0, &ledgerpb.QuotaUse{Priority: standard, Rank: -1, Duration: 100}, [2]int64{100, 300}},
 		"later tasks that end in time":    {0, &ledgerpb.QuotaUse{Priority: standard, Rank: 1, Duration: 10}, [2]int64{200, 300}},
 		"later tasks that would delay":    {0, &ledgerpb.QuotaUse{Priority: standard, Rank: 1, Duration: 100}, [2]int64{500, 1}},
 		"a lower priority":                {0, &ledgerpb.QuotaUse{Priority: batch, Rank: -1, Duration: 10}, [2]int64{500, 1}},
-		"a lower priority that has a job": {1, &ledgerpb.QuotaUse{Priority: batch, Rank: -1, Duration: 10}, [2]int64{400, 100}},
+		"a lower priority that has a job": {1, &ledgerpb.QuotaUse{Priority: batch, Rank: -1, Duration: 10}, [2]int64{300, 100}},
 	} {
 		test.small.Power = 100
 		share := &ledgerpb.Quota{RunningPower: 500}
