@@ -172,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | One flipped bit in an agent's history file cancelled a task | [bug-corrupt-history-file](bug-corrupt-history-file.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
+| A critical task dropped a job although the quota had room for both | [bug-critical-task-ignores-free-quota](bug-critical-task-ignores-free-quota.md) |
 | A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
@@ -215,10 +216,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A quota deadlocked for want of 1 mW | [bug-least-share-deadlocks-quota](bug-least-share-deadlocks-quota.md) |
+| An outage lost a quota share that was between two shards | [bug-outage-loses-quota-share](bug-outage-loses-quota-share.md) |
 | An overrunning job was fenced without its signal or a save | [bug-overrun-fenced-without-save](bug-overrun-fenced-without-save.md) |
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
 | A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
+| A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
+| Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
 | A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
