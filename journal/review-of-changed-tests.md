@@ -53,7 +53,7 @@ Another reviewer, who wrote none of them, read in the same way the commits up to
 
 | Commit | What was no longer required | Outcome |
 | --- | --- | --- |
-| 47c567a | A move is aborted if its target fails to stage the inputs. The reservation that replaced this covers only their size. | On real processes, a disk error on the target fences the job again. Not fixed: `move-ignores-failed-staging`. |
+| 47c567a | A move is aborted if its target fails to stage the inputs. The reservation that replaced this covers only their size. | On real processes, a disk error on the target fences the job again. [Fixed since](bug-drain-fences-job-without-inputs.md). |
 | 47c567a | A full disk is no fault of an input. | Restored as `TestFullDiskIsNoFaultOfAnInput`, which fails under a mutation. |
 | 9e5c7fe | The bound on pointers holds in the store and across a restart. Its new test called only the limiter. | Restored as `TestTenantWithExcessPointersIsFullAcrossARestart`, which fails under a mutation. |
 | f9e36a4 | A restored server refuses a revoked node without another node's help. The test gained such a node. | The original case still fails: `restore-revives-revoked-node`. |

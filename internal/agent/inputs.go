@@ -22,6 +22,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// errUnreserved ends the staging ahead of a move whose task has not reserved its unpacked size, as after an upgrade. The new instance reserves it.
+var errUnreserved = errors.New("the move reserves too little storage")
+
 // stageInputs gives the job its inputs and its image. It outlasts an outage of the servers or of the holders.
 func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err error) {
 	if task.Spec.Exec == nil {
@@ -42,13 +45,41 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 	}
 }
 
+// stageArrival is stageInputs for a task that moves to this cell.
+func (w *workspace) stageArrival(ctx context.Context, task *ledgerpb.Task) error {
+	w.cell.applyInput(func(int64) { w.isStagingArrival = true })
+	err := w.stageInputs(ctx, task)
+	w.cell.applyInput(func(int64) { w.isStagingArrival, w.hasAttemptedStaging, w.stagingErr = false, true, err })
+	return err
+}
+
+// awaitStaging implements checkpoint.TransportConfig.AwaitStaging.
+func (c *cell) awaitStaging(ctx context.Context, id checkpoint.ObjectID) error {
+	var stagingErr error
+	err := c.waitUntil(ctx, func() bool {
+		w := c.workspaces[uint64(id)]
+		if w == nil || !w.hasAttemptedStaging || w.isStagingArrival {
+			return false
+		}
+		stagingErr = w.stagingErr
+		return true
+	})
+	switch {
+	case err != nil, errors.Is(stagingErr, errUnreserved):
+		return err
+	case errors.Is(stagingErr, driver.ErrJobFailed):
+		return fmt.Errorf("%w: %w", checkpoint.ErrNotFound, stagingErr)
+	}
+	return stagingErr
+}
+
 // reserveUnpackedBytes waits until the ledger reserves byteCount for the unpacked inputs of task. If this
 // cell lacks that storage, the planner fences the instance, which cancels ctx. The target of a move cannot ask.
 func (c *cell) reserveUnpackedBytes(ctx context.Context, task *ledgerpb.Task, byteCount int64) error {
 	if byteCount <= task.Spec.UnpackedBytes {
 		return nil
 	} else if task.Cell != c.name {
-		return fmt.Errorf("the inputs unpack to %d bytes, and the move reserves %d", byteCount, task.Spec.UnpackedBytes)
+		return fmt.Errorf("%w: the inputs unpack to %d bytes, and unpacked_bytes=%d", errUnreserved, byteCount, task.Spec.UnpackedBytes)
 	}
 	c.applyInput(func(int64) { c.core.RequestUnpackedBytes(task.Id, task.Epoch, byteCount) })
 	return c.waitUntil(ctx, func() bool { return c.core.MayUnpack(task.Id, task.Epoch) })

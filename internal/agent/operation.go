@@ -31,6 +31,8 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		err = c.getWorkspace(operation.ID).remove(operation.KeepsLogs)
 	case core.OperationReplicate:
 		result, err = c.replicateVersion(ctx, operation)
+	case core.OperationAwaitStaging:
+		err = c.transport.AwaitStaging(ctx, checkpoint.Peer{Name: operation.Task.Move.Target}, checkpoint.ObjectID(operation.ID))
 	case core.OperationCheck:
 		err = c.checkCopy(ctx, operation)
 	case core.OperationFetch:

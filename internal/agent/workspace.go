@@ -61,6 +61,9 @@ type workspace struct {
 	earlierUsage          *ledgerpb.Usage
 	// isStagingArrival is set while prepareArrival stages the inputs.
 	isStagingArrival bool
+	// If hasAttemptedStaging, stagingErr is the result of the last such staging.
+	hasAttemptedStaging bool
+	stagingErr          error
 }
 
 // getWorkspace returns the task's workspace, which it creates if necessary.
@@ -110,6 +113,9 @@ func (c *cell) removeWorkspaces() (err error) {
 // prepareArrival does ahead of a move what would otherwise lengthen its pause.
 func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operation) error {
 	w.arrival = operation.Task
+	if operation.Content == nil {
+		return w.stageArrival(ctx, operation.Task)
+	}
 	err := w.cell.agent.Disk.CheckWrite()
 	for _, restorer := range w.restorers {
 		if err == nil {
@@ -119,9 +125,7 @@ func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operatio
 	if err == nil {
 		w.prepareDriver(operation)
 	}
-	w.cell.applyInput(func(int64) { w.isStagingArrival = true })
-	defer w.cell.applyInput(func(int64) { w.isStagingArrival = false })
-	return errors.Join(err, w.stageInputs(ctx, operation.Task))
+	return errors.Join(err, w.stageArrival(ctx, operation.Task))
 }
 
 // prepareDriver lets the driver work on a whole pre-copy. Any other version is incomplete, or is about to be started.

@@ -69,6 +69,9 @@ type TransportConfig struct {
 	OpenInput func(ctx context.Context, key string) (directory string, release func(), err error)
 	// CheckImage, if set, returns why this cell could not restore a process image with the given requirements.
 	CheckImage func(requirements []byte) error
+	// AwaitStaging, if set, waits until this cell has staged the inputs of a task that moves here, or returns why it could not.
+	// The error wraps ErrNotFound if no other cell could either.
+	AwaitStaging func(context.Context, ObjectID) error
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
@@ -266,6 +269,8 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 		return accepted.acceptUpload(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_CHECK_IMAGE:
 		return accepted.acceptImageCheck(s, hello.ImageRequirements)
+	case hello.Operation == pb.Operation_OPERATION_AWAIT_STAGING && t.config.AwaitStaging != nil:
+		return accepted.acceptStagingWait(s)
 	case hello.Operation == pb.Operation_OPERATION_JOIN:
 		t.acceptJoin(s, hello.JoinToken)
 		return nil

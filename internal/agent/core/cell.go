@@ -208,6 +208,8 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 		c.completeProbe(result)
 	case operation.Kind == OperationList:
 		c.completeListing(result)
+	case operation.Kind == OperationAwaitStaging:
+		c.completeStagingWait(operation, result)
 	case operation.Task == nil:
 		c.completeObjectOperation(c.findObject(operation.ID), result)
 	default:

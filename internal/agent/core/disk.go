@@ -64,7 +64,7 @@ func (c *Cell) startOperation(operation *Operation) {
 
 // observeCompletion has the disk probed at once after a failure that it may have caused.
 func (d *diskWatchdog) observeCompletion(operation *Operation, result Result) {
-	if operation.Kind == OperationReplicate || operation.Kind == OperationProbe {
+	if operation.Kind == OperationReplicate || operation.Kind == OperationProbe || operation.Kind == OperationAwaitStaging {
 		return
 	}
 	d.operationCount--

@@ -42,9 +42,9 @@ type Draw struct {
 // OperationKind names a type of slow work.
 type OperationKind int
 
-// A task has at most one operation in progress, and so has an object.
+// A task has at most one operation in progress, apart from OperationAwaitStaging, and so has an object.
 const (
-	// OperationPrepare writes Content to the directories of Task ahead of its arrival.
+	// OperationPrepare writes Content, unless it is nil, to the directories of Task ahead of its arrival, and stages its inputs.
 	OperationPrepare OperationKind = iota + 1
 	// OperationStart restores the resume point of Task and starts a driver instance with a power share of zero.
 	OperationStart
@@ -64,6 +64,8 @@ const (
 	OperationList
 	// OperationProbe writes and syncs a small file, and checks that the disk has free space.
 	OperationProbe
+	// OperationAwaitStaging waits until the target of the move of Task has staged its inputs. StatusLost means that no cell could.
+	OperationAwaitStaging
 )
 
 // Purpose is the reason for a capture or a transfer. A lower value has precedence on the link.

@@ -16,6 +16,7 @@ func (j *job) hasFinalRequest() bool {
 
 // followGracePeriod signals a job whose move is pending, and holds the move until
 // the job has responded. A job without power cannot respond, so nothing waits for it.
+// The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
 	if m == nil || m.hasBegun() || spec.StopSignal == "" {
@@ -26,7 +27,7 @@ func (c *Cell) followGracePeriod(j *job) {
 		deadline = j.task.Move.GraceDeadline - c.clockOffset
 	}
 	hasPower := j.granted.power > 0
-	if j.grace == nil && hasPower && c.now < deadline {
+	if j.grace == nil && hasPower && c.now < deadline && (!j.awaitsStaging() || c.isDue(j, min(deadline, c.predictSuspension(j))-spec.StopGracePeriod)) {
 		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, requestID: j.lastRequestID}
 		c.effects.SendStopSignal(j.id)
 	}

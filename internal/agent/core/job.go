@@ -37,7 +37,7 @@ type job struct {
 	isCancelled bool
 	// directoryOwner is the record for which the task's directories were created; nil if it has none.
 	directoryOwner *ledgerpb.Task
-	// prepared is the newest version written to those directories ahead of a move to this cell.
+	// prepared is the newest version written to those directories ahead of a move to this cell. It is empty if only the inputs are staged.
 	prepared *ledgerpb.Content
 
 	// hasUnsavedLogs is set if those directories hold logs that no result has committed.
@@ -168,6 +168,7 @@ func (c *Cell) advanceJob(j *job) {
 	}
 	if j.phase >= phaseRunning {
 		c.followMove(j)
+		c.followStaging(j)
 		c.followGracePeriod(j)
 		c.advanceCommit(j)
 		c.reportMoveProgress(j)
@@ -227,6 +228,9 @@ func (c *Cell) advanceAbsentJob(j *job) {
 		if newest := c.findObject(j.id).findNewestVersion(); ledger.CompareVersions(newest, j.prepared) > 0 {
 			j.prepared, j.directoryOwner = newest, j.task
 			c.startJobOperation(j, &Operation{Kind: OperationPrepare, Content: newest})
+		} else if j.prepared == nil && requiresStaging(j.task) && j.task.Move.Target == c.config.Name {
+			j.prepared, j.directoryOwner = &ledgerpb.Content{}, j.task
+			c.startJobOperation(j, &Operation{Kind: OperationPrepare})
 		}
 	}
 }

@@ -61,6 +61,7 @@ const (
 type move struct {
 	attempt uint64
 	state   moveState
+	staging stagingWait
 	// crossesTwice is set if the chain crosses this platform's backplane twice.
 	crossesTwice                bool
 	roundCount, resumptionCount int
@@ -115,6 +116,7 @@ func (c *Cell) followMove(j *job) {
 
 func (c *Cell) dropMove(j *job) {
 	if j.move != nil {
+		c.cancelStagingWait(j.move)
 		c.countMove(j, -1)
 		j.move = nil
 	}
@@ -141,7 +143,7 @@ func (c *Cell) computeSendRate() int64 {
 func (c *Cell) advanceMove(j *job) {
 	switch m := j.move; {
 	case m == nil:
-	case m.state == movePending && c.isSynchronized && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
+	case m.state == movePending && c.isSynchronized && !j.awaitsStaging() && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
 		c.dropCommit(j)
 		m.unsentBytes = c.estimateUnsentBytes(j)
 		stateBytes := ledger.GetCheckpointBytes(j.task.Spec)
@@ -156,10 +158,14 @@ func (c *Cell) advanceMove(j *job) {
 	}
 }
 
-// reportMoveProgress keeps the planner from aborting a move whose transfer is only slow. One that stalls fails by itself.
+// reportMoveProgress keeps the planner from aborting a move whose staging or transfer is only slow. A transfer that stalls fails by itself.
 func (c *Cell) reportMoveProgress(j *job) {
 	m := j.move
-	if m == nil || !m.hasBegun() || j.operation == nil || len(j.operation.Cells) == 0 || !c.isDue(j, m.progressAt) {
+	if m == nil {
+		return
+	}
+	isTransferring := m.hasBegun() && j.operation != nil && len(j.operation.Cells) > 0
+	if !isTransferring && m.staging.operation == nil || !c.isDue(j, m.progressAt) {
 		return
 	}
 	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveProgress{MoveProgress: &ledgerpb.MoveProgressReport{Instance: j.getInstance(), MoveAttempt: m.attempt}}})

@@ -1,8 +1,8 @@
 package inputs_test
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -39,15 +39,11 @@ func TestDrainKeepsAJobWhoseTargetFailsToStageItsInputs(t *testing.T) {
 
 	require.Value(c.Operator.Fleet.DrainCell(t.Context(), &umbrav1.DrainCellRequest{Cell: source}))
 
-	var violation error
-	hasBegun := false
+	// The first move may be aborted between two polls, so the source's log is the evidence.
 	require.WaitUntil(t, "the move has ended", func() bool {
-		task := getTask()
-		if task.Epoch != epoch {
-			violation = fmt.Errorf("the instance of epoch %d is fenced, although %s cannot start the job", epoch, target)
-		}
-		hasBegun = hasBegun || task.Move != nil
-		return violation != nil || hasBegun && task.Move == nil
+		return getTask().Epoch != epoch || bytes.Contains(require.Value(os.ReadFile(c.FindProcess(source).GetLogPath())), []byte("await_staging")) && getTask().Move == nil
 	})
-	require.ExpectedFailure(t, "move-ignores-failed-staging", violation)
+	if task := getTask(); task.Epoch != epoch {
+		t.Errorf("task = %v, expected epoch=%d, since %s cannot start the job", task, epoch, target)
+	}
 }

@@ -100,6 +100,8 @@ const (
 	Operation_OPERATION_READ_INPUT Operation = 20
 	// The dialer asks whether the cell meets Hello.image_requirements. A Reply answers it.
 	Operation_OPERATION_CHECK_IMAGE Operation = 30
+	// The dialer waits until the cell has staged the inputs of a task that moves to it. A Reply answers it.
+	Operation_OPERATION_AWAIT_STAGING Operation = 31
 )
 
 // Enum value maps for Operation.
@@ -115,18 +117,20 @@ var (
 		7:  "OPERATION_READ_STATE",
 		20: "OPERATION_READ_INPUT",
 		30: "OPERATION_CHECK_IMAGE",
+		31: "OPERATION_AWAIT_STAGING",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED": 0,
-		"OPERATION_PUSH":        1,
-		"OPERATION_FETCH":       2,
-		"OPERATION_JOIN":        3,
-		"OPERATION_READ_RESULT": 4,
-		"OPERATION_READ_LOGS":   5,
-		"OPERATION_UPLOAD":      6,
-		"OPERATION_READ_STATE":  7,
-		"OPERATION_READ_INPUT":  20,
-		"OPERATION_CHECK_IMAGE": 30,
+		"OPERATION_UNSPECIFIED":   0,
+		"OPERATION_PUSH":          1,
+		"OPERATION_FETCH":         2,
+		"OPERATION_JOIN":          3,
+		"OPERATION_READ_RESULT":   4,
+		"OPERATION_READ_LOGS":     5,
+		"OPERATION_UPLOAD":        6,
+		"OPERATION_READ_STATE":    7,
+		"OPERATION_READ_INPUT":    20,
+		"OPERATION_CHECK_IMAGE":   30,
+		"OPERATION_AWAIT_STAGING": 31,
 	}
 )
 
@@ -1373,7 +1377,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\xfc\x01\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\x99\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1384,7 +1388,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x10OPERATION_UPLOAD\x10\x06\x12\x18\n" +
 	"\x14OPERATION_READ_STATE\x10\a\x12\x18\n" +
 	"\x14OPERATION_READ_INPUT\x10\x14\x12\x19\n" +
-	"\x15OPERATION_CHECK_IMAGE\x10\x1e*\xf1\x01\n" +
+	"\x15OPERATION_CHECK_IMAGE\x10\x1e\x12\x1b\n" +
+	"\x17OPERATION_AWAIT_STAGING\x10\x1f*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

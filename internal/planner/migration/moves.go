@@ -238,6 +238,9 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 		m.replicas.PenalizeCell(now, name)
 	}
 	m.moveRetryTimes[task.Id] = now + commit.ScanInterval
+	if report.FailedCell == "" { // No penalty keeps the next attempt from failing likewise.
+		m.moveRetryTimes[task.Id] = now + moveRetryDelay
+	}
 	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
 }
 
