@@ -201,8 +201,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
+| The engine ignored the timeout of an accept | [bug-engine-accept-ignores-timeout](bug-engine-accept-ignores-timeout.md) |
 | The default mode changed the results of ordinary programs | [bug-engine-changes-results](bug-engine-changes-results.md) |
 | The engine gave a thread old floating-point registers | [bug-engine-loses-floating-point-state](bug-engine-loses-floating-point-state.md) |
+| A pause of the engine prolonged a poll | [bug-engine-pause-prolongs-poll](bug-engine-pause-prolongs-poll.md) |
 | A peek in the engine repeated bytes | [bug-engine-peek-repeats-bytes](bug-engine-peek-repeats-bytes.md) |
 | A pause of the engine gave a signal to the wrong thread | [bug-engine-signal-reaches-other-thread](bug-engine-signal-reaches-other-thread.md) |
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |

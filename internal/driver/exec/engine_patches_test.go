@@ -60,7 +60,14 @@ func TestSleepInTheEngineIgnoresAStepOfTheWallClock(t *testing.T) {
 	first := startProcessScript(t, `sleep 3600 & until grep -q '^[0-9]* (sleep) S' /proc/$!/stat; do sleep 0.01; done; echo waiting; wait; echo awake`)
 	first.waitForOutput("waiting")
 	second := first.saveAndStop()
-	path := filepath.Join(second.StateDirectory, driver.ImageDirectoryName, gvisor.KernelFileName)
+	second.backdateImage()
+	second.startWithEngine()
+	second.waitForOutput("awake")
+}
+
+// backdateImage moves the wall-clock times in the image of an unstarted job two hours back.
+func (j *testJob) backdateImage() {
+	path := filepath.Join(j.StateDirectory, driver.ImageDirectoryName, gvisor.KernelFileName)
 	kernel := require.Value(os.ReadFile(path))
 	const stride, varintBytes = 5, 9 // Four bytes of framing precede each byte of a varint.
 	for offset := range len(kernel) - stride*varintBytes {
@@ -74,9 +81,7 @@ func TestSleepInTheEngineIgnoresAStepOfTheWallClock(t *testing.T) {
 			}
 		}
 	}
-	require.NoError(t, os.WriteFile(path, kernel, 0o644))
-	second.startWithEngine()
-	second.waitForOutput("awake")
+	require.NoError(j.t, os.WriteFile(path, kernel, 0o644))
 }
 
 // locateUnpatchedEngine returns the second target of deploy/install-runsc.
