@@ -337,7 +337,7 @@ func (s *session) applyRefusal(ctx context.Context, c *cell, refusal *agentpb.Re
 func (c *cell) applyResult(result *agentpb.ReportResult) {
 	apply := c.core.ApplyResult
 	if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
-		apply = c.core.ApplyRefusal
+		apply = func(now int64, number uint64) bool { return c.core.ApplyRefusal(now, number, result.Refusal) }
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

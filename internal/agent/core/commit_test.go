@@ -23,7 +23,7 @@ func (h *harness) checkpoint() *pb.CheckpointReport {
 }
 
 func (h *harness) refuseLastReport() {
-	h.cell.ApplyRefusal(h.now, h.lastNumber)
+	h.cell.ApplyRefusal(h.now, h.lastNumber, pb.Refusal_REFUSAL_INSUFFICIENT_COPIES)
 	h.cell.Advance(h.now)
 }
 

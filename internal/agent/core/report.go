@@ -56,9 +56,9 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 }
 
 // ApplyRefusal is ApplyResult for a report that the planner has refused.
-func (c *Cell) ApplyRefusal(now int64, number uint64) bool {
+func (c *Cell) ApplyRefusal(now int64, number uint64, refusal ledgerpb.Refusal) bool {
 	if number != c.inventory.reportNumber {
-		return c.ApplyResult(now, number) || c.applyUnpackingRefusal(number)
+		return c.ApplyResult(now, number) || c.applyUnpackingRefusal(number, refusal)
 	}
 	c.now = max(c.now, now)
 	c.completeInventoryPart(false)

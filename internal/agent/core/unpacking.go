@@ -39,8 +39,12 @@ func (c *Cell) reportUnpacking(j *job) {
 	j.wakeBy(j.unpacking.reportAt)
 }
 
-// applyUnpackingRefusal reports whether an instance awaited the result of the report with number.
-func (c *Cell) applyUnpackingRefusal(number uint64) bool {
+// applyUnpackingRefusal reports whether refusal lets the instance that sent the report with number unpack without a
+// reservation. A leader of 0.1.0 refuses an unknown report with WRONG_STATE. After any other refusal the report is repeated.
+func (c *Cell) applyUnpackingRefusal(number uint64, refusal ledgerpb.Refusal) bool {
+	if refusal != ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND && refusal != ledgerpb.Refusal_REFUSAL_WRONG_STATE {
+		return false
+	}
 	for _, j := range c.jobs.all {
 		if j.unpacking.reportNumber == number {
 			j.unpacking.isUnsupported = true

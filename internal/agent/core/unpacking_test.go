@@ -27,7 +27,7 @@ func TestInstanceUnpacksOnlyAfterThePlannerHasAnswered(t *testing.T) {
 			task.Spec.UnpackedBytes = 500
 			h.put(task)
 		} else {
-			h.cell.ApplyRefusal(h.now, h.lastNumber)
+			h.cell.ApplyRefusal(h.now, h.lastNumber, pb.Refusal_REFUSAL_UNKNOWN_COMMAND)
 		}
 
 		if !h.cell.MayUnpack(task.Id, task.Epoch) || h.cell.SumReservedBytes() != task.Spec.UnpackedBytes {
