@@ -81,7 +81,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
+	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
 	if !isCellAtFault {
 		block.exitCode = report.ExitCode
 		task.ExitCode, task.Failure = &block.exitCode, report.Failure

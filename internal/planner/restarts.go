@@ -34,7 +34,7 @@ const (
 
 // planRestart sets the next restart of task, a new record whose instance has sent report.
 // It reports whether the exit is no fault of the job, and the task has such a restart left.
-func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
+func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
 	count, slack := task.Restart.GetCount(), computeRestartSlack(now, task)
 	switch {
 	case !report.Interrupted:
@@ -50,19 +50,29 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 		return false
 	}
 	notBefore := now + max(0, min(firstRestartDelay<<count, maxRestartDelay, slack/4))
+	failedCells := task.Restart.GetFailedCells()
+	if count > 0 && p.committer.HasVersion3() { // Or else two faulty cells that hold the checkpoint would get every restart.
+		failedCells = appendFailedCell(appendFailedCell(failedCells, task.Restart.Cell), task.Cell)
+		failedCells = failedCells[p.findFirstAvoidedCell(task, failedCells):]
+	}
 	task.Restart = &ledgerpb.Restart{
 		Count: count + 1, NotBefore: notBefore, Cell: task.Cell, AvoidUntil: notBefore + max(0, min(avoidanceDuration, slack/4)),
-		FailedCells: task.Restart.GetFailedCells(),
+		FailedCells: failedCells,
 	}
 	return true
+}
+
+// appendFailedCell returns a copy of failedCells that ends with cellName, and has at most maxFailedCells.
+func appendFailedCell(failedCells []string, cellName string) []string {
+	failedCells = slices.DeleteFunc(slices.Clone(failedCells), func(name string) bool { return name == cellName })
+	return append(failedCells[max(0, len(failedCells)+1-maxFailedCells):], cellName)
 }
 
 // avoidFailedCell sends the next attempt of task, a new record, to a cell on which none has failed, or else to the eligible
 // one whose failure is the oldest. A cell on which jobs fail at once is the emptiest, so it would get every attempt.
 func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 	previous := task.Restart
-	failedCells := slices.DeleteFunc(slices.Clone(previous.GetFailedCells()), func(name string) bool { return name == task.Cell })
-	failedCells = append(failedCells[max(0, len(failedCells)+1-maxFailedCells):], task.Cell)
+	failedCells := appendFailedCell(previous.GetFailedCells(), task.Cell)
 	firstIndex := p.findFirstAvoidedCell(task, failedCells)
 	if firstIndex == len(failedCells) {
 		return
