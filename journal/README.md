@@ -226,6 +226,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
+| Any refusal let a cell unpack without a reservation | [bug-refused-unpacking-report](bug-refused-unpacking-report.md) |
 | A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
@@ -323,6 +324,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A reset during a drain discarded the recovery point | [bug-reset-during-drain](bug-reset-during-drain.md) |
 | A running majority elects no leader after restarts | [bug-restart-stalls-majority](bug-restart-stalls-majority.md) |
 | A restarted job took memory that it had released | [bug-restarted-ended-job-overcommits-memory](bug-restarted-ended-job-overcommits-memory.md) |
+| Restarts alternated between two faulty cells | [bug-restarts-alternate-between-faulty-cells](bug-restarts-alternate-between-faulty-cells.md) |
 | A restore skipped a shard that the backup lacked | [bug-restore-added-shard](bug-restore-added-shard.md) |
 | A restore failed a running task with a discarded result | [bug-restore-adopts-discarded-result](bug-restore-adopts-discarded-result.md) |
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
