@@ -47,7 +47,7 @@ The tests that compare CPU times stayed over twice within their limits in 14 run
 
 ## A second review: the commits after fa32828
 
-Another reviewer, who wrote none of them, read in the same way the commits up to 52ccfa2, including the tests that were both added and changed among them.
+Another reviewer, who wrote none of them, read in the same way the commits up to b4605b8, including the tests that were both added and changed among them.
 
 ### Weaker
 
@@ -57,6 +57,8 @@ Another reviewer, who wrote none of them, read in the same way the commits up to
 | 47c567a | A full disk is no fault of an input. | Restored as `TestFullDiskIsNoFaultOfAnInput`, which fails under a mutation. |
 | 9e5c7fe | The bound on pointers holds in the store and across a restart. Its new test called only the limiter. | Restored as `TestTenantWithExcessPointersIsFullAcrossARestart`, which fails under a mutation. |
 | f9e36a4 | A restored server refuses a revoked node without another node's help. The test gained such a node. | The original case still fails: `restore-revives-revoked-node`. |
+| 64e2982 | A platform returns to its shard without its agent's help. | That still fails: `restore-reassigns-new-platform` is back, for such agents. |
+| c5fe047 | An evacuation prefers the healthy cell although it has more load than the failed ones. | Restored; it passes. |
 | faedb48 | A cut of many full cells takes 5 s. | c1e7b42 restored the expected failure, for 6,400 cells. Nothing requires the former 1,000 to meet the bound. |
 | 71f7474 | Timed waits continue in a process with several threads. | That fix was undone, and its expected failure is back. No test shows the ignored signal that the same known issue names. |
 
@@ -69,7 +71,7 @@ Another reviewer, who wrote none of them, read in the same way the commits up to
 | 9e5c7fe | Pointers and specs last longer, and their later deletion is checked. An unused request ID may change its shard. |
 | 22dbdca | A former publisher returns by its tenure. |
 | 7617f55 | A forced `finish` waits for the upgrade. |
-| 16213db | A share may be below what its shard holds. The expected shares still add up to the total. |
+| 16213db, 17009a4 | A share may be below what its shard holds, and no other shard gets the difference until it is free. |
 | 1b0d561 | The ledger admits 64 waiters beyond a cell's 512 instances. |
 | 10f736d | A scenario's verdicts keep their order. Those with the same time still race in the fault runs. |
 | 3cbd14e | The simulated agent uses a relay. That is a model, so only the tests of the server and the agent cover the real code. |
@@ -80,10 +82,11 @@ Another reviewer, who wrote none of them, read in the same way the commits up to
 - 984bfd9: the check of linearizability is compared with the former search on random histories.
 - 89f9be4: the test of unread responses repeats only `unavailable`, and requires the same answers. The excluded cgroup test was always skipped in CI.
 - 5af42ed: the save still meets 70,000 files in the same memory. The restore's timeout of 5 s only shortened an expected failure.
+- 69ac1aa: the test polled for shares that were transient without an agent. It has one now, and the same assertion.
 - 2a185ac: two valid histories moved by 1 ms because the rule became stricter.
 - 7617f55: `cells` is a preference, so the test rightly checks the job's cell.
 - 5138ce9, e31c444, fadf596, a10714d, ba74c3e, 96cba9a, 7f0bd32, 7a9b9f5, 6987318, 854b70c, 8b6d9b8, bc7dd52, 1759ff6, 1313282, ef72c3c, 9019c07, c986054, c357ff4, ea906dd, 3ce0d75,
-  086c03f, 6311ff5, 1420db8, 175108e, dd80d95, a84829d and e5e2688.
+  086c03f, 6311ff5, 1420db8, 175108e, dd80d95, a84829d, e5e2688, c1e7b42, 98b0eca and d964857.
 
 ### The [earlier checks](weakened-checks.md) that were called wrong
 

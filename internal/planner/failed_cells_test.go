@@ -64,7 +64,8 @@ func TestEvacuationUsesACellOnWhichAnAttemptHasFailed(t *testing.T) {
 func TestEvacuationPrefersACellOnWhichNoAttemptHasFailed(t *testing.T) {
 	for _, healthyCell := range []string{"p0-c0", "p1-c0", "p2-c0", "p3-c0"} {
 		s := newTestShard(t, 4, 1)
-		s.submit("cancelled", 1800, hour, hour+second, onCell(healthyCell))
+		s.submit("other", 1000, hour, hour+second, onCell(healthyCell))
+		s.submit("cancelled", 800, hour, hour+second, onCell(healthyCell))
 		s.submit("job", 400, hour, 24*hour, withThreeAttempts)
 		s.failTwice("job")
 		s.cancel("cancelled")

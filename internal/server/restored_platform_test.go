@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -13,14 +14,20 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
-func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
-	t.Parallel()
+// restoreWithoutPlatform returns a restored cluster whose lost history had p4 on shard 1.
+func restoreWithoutPlatform(t *testing.T) *testCluster {
 	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}})
 	file := c.createBackup()
 	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p4", Shard: new(uint32(1))}))
 	c.destroyServer("s0")
 	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
 	c.restoreServers(file, nil, "s0")
+	return c
+}
+
+func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
 	agent := agentpb.NewAgentServiceClient(c.newCaller("agent").connection)
 
 	_, err := c.operator.Telemetry.PublishTelemetry(t.Context(), &umbrav1.PublishTelemetryRequest{
@@ -36,4 +43,17 @@ func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	if shard := c.nodes["s0"].server.loadView().Platforms["p4"]; shard != 1 {
 		t.Errorf("platform p4 is on shard %d, expected 1", shard)
 	}
+}
+
+func TestPlatformReturnsToItsShardIfItsAgentNamesNone(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+
+	require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p4"}}))
+
+	var violation error
+	if shard := c.nodes["s0"].server.loadView().Platforms["p4"]; shard != 1 {
+		violation = fmt.Errorf("platform p4 is on shard %d, expected 1", shard)
+	}
+	require.ExpectedFailure(t, "restore-reassigns-new-platform", violation)
 }
