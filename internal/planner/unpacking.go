@@ -33,8 +33,14 @@ func (p *Planner) reserveUnpackedBytes(now int64, cellName string, report *ledge
 	}
 	task.Move = nil // Its target was chosen for the smaller footprint.
 	if cause, isShort := lifecycle.ToCause(shortfall); isShort {
+		object := p.state.Object(task.Id)
+		hasSavedState := object.GetContent() != nil || len(ledger.GetPoints(task)) > 0
+		if hasSavedState && old.Spec.UnpackedBytes == 0 {
+			// The task cannot release its object, so it keeps the terms on which an earlier release admitted it.
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "task %d has run without unpacked_bytes, and continues so", task.Id)
+		}
 		lifecycle.ReleaseCell(now, task)
-		if object := p.state.Object(task.Id); object != nil && object.Content == nil && len(ledger.GetPoints(task)) == 0 {
+		if object != nil && !hasSavedState {
 			p.replicas.IncludeObject(transaction, task).Deleted = true
 		}
 		if !p.rejectOversized(now, task) {
