@@ -28,6 +28,8 @@ type Cell struct {
 	ReservedMemory int64
 	// ReservedStorage sums the storage of the objects of which the cell is a replica, and of those instances' unpacked inputs.
 	ReservedStorage int64
+	// UnpackedStorage is the part of those inputs.
+	UnpackedStorage int64
 
 	state    *State
 	capacity timeline.Load
@@ -150,7 +152,9 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.MoveCount += int(sign)
 	}
 	c.ReservedMemory += sign * getHeldFootprint(task).Memory
-	c.ReservedStorage += sign * GetUnpackedStorage(task, c.Name)
+	unpackedStorage := sign * GetUnpackedStorage(task, c.Name)
+	c.ReservedStorage += unpackedStorage
+	c.UnpackedStorage += unpackedStorage
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 	}

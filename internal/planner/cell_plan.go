@@ -52,6 +52,8 @@ type cellPlan struct {
 	evictsOverruns bool
 	// mayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
 	mayAwaitSlot bool
+	// ignoresCopies leaves the storage of the incoming task on other cells to the caller.
+	ignoresCopies bool
 }
 
 // preemptionCandidate is a task with a reservation on the cell.

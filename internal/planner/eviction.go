@@ -169,9 +169,9 @@ func (p *Planner) addEvictor(task *ledgerpb.Task, evictorID uint64) {
 	}
 }
 
-// findWindowStart returns the start of the advance reservation of task id on the named cell, or 0.
+// findWindowStart returns the start of the advance reservation of task id, if that occupies the named cell, or 0.
 func (p *Planner) findWindowStart(id uint64, cellName string) int64 {
-	if task := p.state.Task(id); ledger.HasAdvanceReservation(task) && task.Cell == cellName {
+	if task := p.state.Task(id); ledger.HasAdvanceReservation(task) && (task.Cell == cellName || slices.Contains(task.StorageCells, cellName)) {
 		return task.Reservation[0].Start
 	}
 	return 0
@@ -254,7 +254,18 @@ func (p *Planner) reserveRunUntil(now int64, task *ledgerpb.Task, cell *cellEntr
 func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
 	cell := p.state.Cell(task.Cell)
 	missing := p.computeFootprint(task, p.fleet.cells.Get(task.Cell)).Minus(cell.GetVacancy())
-	lacksSlot := isAwaitingSlot(cell)
+	victims = p.listDueEvictionsOn(now, task, cell, missing, isAwaitingSlot(cell))
+	for _, name := range task.StorageCells {
+		if other := p.state.Cell(name); other != nil && other != cell {
+			missingBytes := ledger.ComputeReservedBytes(task.Spec) - other.GetVacancy().Storage
+			victims = append(victims, p.listDueEvictionsOn(now, task, other, timeline.Load{Storage: missingBytes}, false)...)
+		}
+	}
+	return victims
+}
+
+// listDueEvictionsOn is listDueEvictions for one cell, on which the task lacks missing.
+func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledger.Cell, missing timeline.Load, lacksSlot bool) (victims []*ledgerpb.Task) {
 	if missing.Memory <= 0 && missing.Storage <= 0 && !lacksSlot {
 		return nil
 	}

@@ -22,6 +22,8 @@ type nomination struct {
 	start estimate
 	// quotaWait is what a critical task waits for before it takes quota from other tasks.
 	quotaWait quotaYield
+	// storageCells, if not nil, is the Task.StorageCells for which victims are evicted.
+	storageCells []string
 }
 
 // checkPolicy returns why the task may not get a reservation now, whatever is free.
@@ -125,6 +127,11 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	if search.best != nil {
 		return search.nominateBest()
 	}
+	if rank == classCritical && isUrgent {
+		if nominee := p.nominateCopyEviction(&search); nominee.cell != nil {
+			return nominee
+		}
+	}
 	return search.nominateWait(start)
 }
 
@@ -198,6 +205,9 @@ func (s *search) nominateWait(start estimate) nomination {
 func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomination) []*ledgerpb.Task {
 	if nominee.cell != nil {
 		p.assignProfile(now, task, nominee.cell, nominee.profile)
+	}
+	if nominee.storageCells != nil {
+		task.StorageCells = nominee.storageCells
 	}
 	lifecycle.DecideTask(now, task, nominee.cause)
 	switch decision := task.Decision; {

@@ -156,7 +156,7 @@ func (c *cellPlan) fitIncoming(task *ledgerpb.Task, fixed *timeline.Timeline, de
 		return false
 	}
 	_, lacksCopies := c.planner.replicas.CheckCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
-	return !lacksCopies && c.evictCandidates(task, c.incomingOccupation)
+	return (!lacksCopies || c.ignoresCopies) && c.evictCandidates(task, c.incomingOccupation)
 }
 
 func (c *cellPlan) resetCandidates() {

@@ -1,0 +1,102 @@
+package planner
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// nominateCopyEviction is the last resort of a critical task whose copies lack storage. It proposes a window
+// that also evicts jobs with unpacked inputs from the cells of those copies. The result has no cell if there is none.
+func (p *Planner) nominateCopyEviction(s *search) nomination {
+	now, task := s.now, s.task
+	if s.firstHost == nil || ledger.HasAdvanceReservation(task) || !p.committer.HasVersion3() {
+		return nomination{}
+	}
+	if _, lacksCopies := p.replicas.CheckCopyStorage(now, task, s.firstHost.Cell, timeline.Grant{Start: now, End: Never}); !lacksCopies {
+		return nomination{}
+	}
+	// Only a window reserves storage on other cells, so the task waits briefly even if no victim can save.
+	earliest, saveEnd := p.planCopyEviction(now, task, now+minShortenedSaveTime)
+	for delay := saveEnd - now; delay > minShortenedSaveTime; delay /= 2 {
+		if nominee, _ := p.planCopyEviction(now, task, now+delay); nominee.cell != nil {
+			return nominee
+		}
+	}
+	return earliest
+}
+
+// planCopyEviction is nominateCopyEviction for a window from start on. saveEnd is the findSaveEnd of the other cells.
+func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) (nominee nomination, saveEnd int64) {
+	var storage timeline.Grant
+	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
+		if _, isBlocked := p.checkHost(task, cell); isBlocked {
+			return false
+		}
+		plan := p.newCellPlan(now, cell)
+		if plan.ignoresCopies = true; plan.planPreemption(task, start, classCritical, preemptByEviction) {
+			storage, nominee = plan.incomingOccupation, plan.nominateIncoming(task)
+		}
+		return nominee.cell != nil
+	})
+	if nominee.cell == nil {
+		return nomination{}, 0
+	}
+	storage.Load = timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}
+	nominee.storageCells = []string{nominee.cell.name}
+	for _, mayEvict := range [...]bool{false, true} {
+		p.committer.AddCost(1 + int64(len(p.fleet.all.members)/16))
+		for _, cell := range p.fleet.all.members {
+			isVacant := storage.Load.FitsIn(cell.GetVacancy()) && cell.Timeline.CanReserve(storage)
+			if isVacant == mayEvict || slices.Contains(nominee.storageCells, cell.name) || !replication.CanTakeCopy(now, cell.Cell) {
+				continue
+			}
+			holders := append(slices.Clip(nominee.storageCells), cell.name)
+			isSufficient := p.state.AreSufficientHolders(holders, nominee.cell.name)
+			if !isSufficient && len(holders) >= ledger.RequiredCopies {
+				continue
+			}
+			if mayEvict {
+				plan := p.planStorageEviction(now, task, cell, storage)
+				if plan == nil {
+					continue
+				}
+				saveEnd = max(saveEnd, plan.findSaveEnd())
+				nominee.victims = append(nominee.victims, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)...)
+			}
+			if nominee.storageCells = holders; isSufficient {
+				return nominee, saveEnd
+			}
+		}
+	}
+	return nomination{}, 0
+}
+
+// planStorageEviction returns a plan that evicts instances from cell until it can hold storage for a copy of task, or nil.
+func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cellEntry, storage timeline.Grant) *cellPlan {
+	missingBytes := storage.Load.Storage - cell.GetVacancy().Storage
+	if cell.UnpackedStorage < max(1, missingBytes) {
+		return nil
+	}
+	plan := p.newCellPlan(now, cell)
+	plan.rank, plan.incomingID = classCritical, task.Id
+	plan.addOccupants(timeline.Load{})
+	plan.candidates = slices.DeleteFunc(plan.candidates, func(candidate preemptionCandidate) bool { return !candidate.isRunning })
+	plan.classifyCandidates(task, storage.Start, preemptByEviction)
+	if !plan.evictCandidates(task, storage) {
+		return nil
+	}
+	for index := range plan.candidates {
+		if candidate := &plan.candidates[index]; candidate.eviction != nil {
+			missingBytes -= plan.getOccupation(candidate).Load.Storage
+		}
+	}
+	if missingBytes > 0 { // No window waits for the storage of a job that ends by itself.
+		return nil
+	}
+	return plan
+}
