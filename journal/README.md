@@ -169,6 +169,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A step of the wall clock prolonged a sleep in process mode | [bug-clock-step-prolongs-sleep](bug-clock-step-prolongs-sleep.md) |
 | Compressed requests escaped the memory limit | [bug-compressed-requests](bug-compressed-requests.md) |
 | Concurrent saves outlasted their eviction | [bug-concurrent-saves-miss-eviction](bug-concurrent-saves-miss-eviction.md) |
+| A critical task was rejected for storage that it could evict | [bug-copies-lack-evictable-storage](bug-copies-lack-evictable-storage.md) |
 | One flipped bit in an agent's history file cancelled a task | [bug-corrupt-history-file](bug-corrupt-history-file.md) |
 | A job that had exited ran again after its agent was killed | [bug-crash-while-storing-result](bug-crash-while-storing-result.md) |
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
@@ -218,7 +219,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |
 | A quota deadlocked for want of 1 mW | [bug-least-share-deadlocks-quota](bug-least-share-deadlocks-quota.md) |
+| A drain refuses a cell on which the job could start | [bug-move-needs-more-unpacked-storage](bug-move-needs-more-unpacked-storage.md) |
 | An outage lost a quota share that was between two shards | [bug-outage-loses-quota-share](bug-outage-loses-quota-share.md) |
 | An overrunning job was fenced without its signal or a save | [bug-overrun-fenced-without-save](bug-overrun-fenced-without-save.md) |
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
@@ -403,6 +406,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Plans, reasons and suggestions were untrue | [bug-untrue-plans-and-rejections](bug-untrue-plans-and-rejections.md) |
 | A task that could not use the free quota kept it from another shard | [bug-unusable-quota-share](bug-unusable-quota-share.md) |
 | A job ran in a damaged or a wrong image | [bug-unverified-images](bug-unverified-images.md) |
+| After an upgrade, jobs with archives waited for each other | [bug-upgrade-deadlocks-jobs-with-archives](bug-upgrade-deadlocks-jobs-with-archives.md) |
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upgrade gave a wrong publisher a tenure of an hour | [bug-upgrade-gives-publisher-tenure](bug-upgrade-gives-publisher-tenure.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |

@@ -6,7 +6,7 @@ The ledger knew only an input's stored size. A first fix had the source ask the 
 too late for a job with a stop signal, which cannot finish once it is signalled. That exchange is deleted: the
 [unpacked size is part of the job's footprint](bug-storage-of-unpacked-inputs.md), so no move to such a target begins.
 
-A job that started before the upgrade has no measured size. It can still be moved to such a cell, and then waits for another with its checkpoint.
+A job that started before the upgrade has no measured size. It can still be moved to such a cell, where it [unpacks without a reservation](bug-upgrade-deadlocks-jobs-with-archives.md).
 
 ## Other causes than the size
 

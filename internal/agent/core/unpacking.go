@@ -8,7 +8,7 @@ type unpackingRequest struct {
 	reportNumber uint64
 	// reportAt is the earliest time of the next report.
 	reportAt int64
-	// isUnsupported is set if the shard, which is being upgraded, reserves no such storage.
+	// isUnsupported is set if the shard reserves no such storage, because it or the task is of an earlier release.
 	isUnsupported bool
 }
 
