@@ -85,10 +85,17 @@ func (f *freezer) thaw() {
 	// The kernel prefers the main thread for a signal to a process, and programs rely on that. After a stop, the first thread to run takes it.
 	isDelayed := map[int]bool{}
 	for _, id := range processIDs {
-		if len(f.stops) > 0 && isAboutToTakeSignal(id) {
-			for _, threadID := range listNumbers(getProcDirectory(id) + "/task") {
-				isDelayed[threadID] = true
+		if len(f.stops) == 0 {
+			return
+		}
+		hasSignal := false
+		for _, threadID := range listNumbers(getProcDirectory(id) + "/task") {
+			if _, isStopped := f.stops[threadID]; isStopped && !hasSignal {
+				if hasSignal = isAboutToTakeSignal(id); !hasSignal {
+					f.resumeThread(threadID)
+				}
 			}
+			isDelayed[threadID] = hasSignal
 		}
 	}
 	for threadID := range f.stops {

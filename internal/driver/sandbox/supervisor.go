@@ -155,7 +155,7 @@ func (s *supervisor) superviseJob() Exit {
 				if exit := s.collectChildren(); exit != nil {
 					return *exit
 				}
-				_ = unix.Kill(s.commandPID, received.Signal) // fails only if the command has just exited
+				_ = sendStopSignal(s.commandPID, received.Signal) // fails only if the command has just exited
 			}
 			s.directive = received
 		case request := <-s.rechecks:
