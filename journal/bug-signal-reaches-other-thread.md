@@ -6,4 +6,14 @@
 
 **Fix.** The freezer resumes main threads first, and a process's other threads once its main thread has taken the pending signals. Each resumption reads one more file of `/proc` for each process of a job with threads.
 
-**Test.** `TestSignalDuringAPauseReachesTheMainThread`.
+**Two races remained,** as an independent test of that fix found: about one alarm in 1,000 was missed, and now and then a stop signal.
+The freezer stopped the main thread first, and now stops it last. Also, a detached thread looks for signals when it next runs, and takes one that has arrived meanwhile.
+
+The stop signal is now immune: if the main thread of a process with several threads has a handler and does not block the signal, it is sent to that thread, with `si_code` `SI_TKILL`.
+
+For a job's own signals, including a stop signal that a shell forwards, the second race is open. The freezer now checks before each thread, which costs a file of `/proc` for each.
+In concurrent runs on two busy cores, with an alarm after 13 ms, 8 of 9,461 were missed at first, 5 of 11,528 with the main thread stopped last, and 1 of 11,546 with that check too.
+With an alarm after 0.1 ms and 32 threads the check doubles the misses, since it spreads the detachments. Only a thread that stays traced could hand a signal back,
+and [tracing makes ignored signals shorten writes](bug-pause-shortens-calls.md); that was not tried.
+
+**Test.** `TestSignalDuringAPauseReachesTheMainThread` and `TestStopSignalWaitsForTheMainThread`. `TestSignalAtTheEndOfAPauseReachesTheMainThread` is an expected failure.
