@@ -12,7 +12,7 @@ The freezer stopped the main thread first, and now stops it last. Also, a detach
 The stop signal is now immune: if the main thread of a process with several threads has a handler and does not block the signal, it is sent to that thread, with `si_code` `SI_TKILL`.
 
 For a job's own signals, including a stop signal that a shell forwards, the second race is open. The freezer now checks before each thread, which costs a file of `/proc` for each.
-In concurrent runs on two busy cores, with an alarm after 13 ms, 8 of 9,461 were missed at first, 5 of 11,528 with the main thread stopped last, and 1 of 11,546 with that check too.
+In concurrent runs on two busy cores, with an alarm after 13 ms, 8 of 9,461 were missed at first, 5 of 11,528 with the main thread stopped last, and 1 of 11,546 with that check too. A later run of that build under other load missed 5 of 2,760, so the gain is uncertain.
 With an alarm after 0.1 ms and 32 threads the check doubles the misses, since it spreads the detachments. Only a thread that stays traced could hand a signal back,
 and [tracing makes ignored signals shorten writes](bug-pause-shortens-calls.md); that was not tried.
 

@@ -14,3 +14,4 @@
 | A requeue after a missing output | [Fixed](bug-requeue-repeats-outputs.md) |
 | A slow second drain; the notice for an unusable input | Not reached |
 | `TestSuspensionStopsALaunchOfTheEngine` once saw 6.5 ms of CPU time during a suspension | Not repeated in 28 runs. A launch counted as stopped once `SIGSTOP` was sent, and now counts only when none of its threads runs. |
+| A move drops space from `posix_fallocate` and changes atime; a blocking write to a pseudo-terminal is short | Seen by an independent test of the engine, and not followed up |
