@@ -210,6 +210,9 @@ func (n *Node) checkClock(now Instant) {
 	case step == 0 && agreeingCount+holdingCount >= majority:
 		// Too few replicas with the step are left to confirm each other, but they confirm this clock.
 		clock.origin, isTrusted = cmp.Or(clock.origin, origin), true
+	case clock.origin == 0 && peerStep > 0 && clock.measureHold(now) > 0:
+		// This replica has started while a minority holds its step. It holds the step too, unconfirmed, so that restarts do not lose it.
+		clock.origin = origin - peerStep
 	}
 	if clock.isTrusted && !isTrusted {
 		n.logger.Error("the wall clock disagrees with the majority", "drift", drift, "disagreeing_count", disagreeingCount)

@@ -88,3 +88,20 @@ func TestHeldStepIsFollowedAfterTheContradictingVoterStops(t *testing.T) {
 	g.runWithLoss(maxStepDelay+time.Second, isolateNode("c"))
 	g.expectLeaderClockError(time.Hour)
 }
+
+func TestHeldStepSurvivesRestartsInTurnWhileASteppedVoterIsDown(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c", "d", "e")
+	g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = time.Hour, time.Hour, time.Hour
+	g.runFor(maxStepDelay+time.Second, allowEveryMessage)
+	g.runWithLoss(2*peerTimeout, isolateNode("a"))
+
+	for _, name := range []string{"b", "c"} {
+		g.startNode(name)
+		g.runWithLoss(maxStepDelay+time.Second, isolateNode("a"))
+		g.expectLeaderClockError(0)
+	}
+
+	g.startNode("a")
+	g.runFor(2*maxStepDelay, allowEveryMessage)
+	g.expectStepHeld()
+}
