@@ -145,7 +145,7 @@ func (p *Planner) ListQuotaWaiters(name string) (uses []*ledgerpb.QuotaUse) {
 func (p *Planner) ListQuotaHolders(now int64, name string) (uses []*ledgerpb.QuotaUse) {
 	if holders := p.getTenant(name).quotaHolders; holders != nil {
 		holders.Scan(func(holder quotaHolder) bool {
-			uses = append(uses, &ledgerpb.QuotaUse{Power: holder.power, Work: toMicrojoules(holder.work), Duration: holder.end - now})
+			uses = append(uses, &ledgerpb.QuotaUse{Power: holder.power, Work: toMicrojoules(holder.work), Duration: holder.end - now, YieldsFirst: holder.yieldsFirst()})
 			return len(uses) < maxBackfillCount
 		})
 	}

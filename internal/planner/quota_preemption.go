@@ -31,6 +31,12 @@ func (a quotaHolder) precedes(b quotaHolder) bool {
 	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.startedAt, a.startedAt), cmp.Compare(b.id, a.id)) < 0
 }
 
+// yieldsFirst reports whether the holder is a batch task that has no instance or may be suspended.
+func (a quotaHolder) yieldsFirst() bool {
+	const batchOrder = 3 * int(umbrav1.Priority_PRIORITY_BATCH)
+	return a.order == batchOrder || a.order == batchOrder+1
+}
+
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {

@@ -1,12 +1,16 @@
 package server
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
@@ -27,4 +31,30 @@ func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
 		accounts := require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2))
 		return accounts[0].Share.RunningPower == 500e3 && accounts[1].Share.RunningPower == 100e3
 	})
+}
+
+func TestQuotaSharesMoveWhileShardZeroIsDown(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 1, Platforms: []string{"p0", "p1"}}), t.Context()
+	c.joinServer("s1")
+	c.addShard(1, []string{"s1"}, "p2")
+	c.addShard(2, []string{"s1"}, "p3")
+	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
+	c.killServer("s0")
+
+	shards := c.nodes["s1"].server.shards
+	spec := &ledgerpb.Spec{Power: 400e3, MinPower: 400e3, Duration: 1000, MaxDuration: 1000, Deadline: time.Now().Add(time.Hour).UnixMilli(), Priority: umbrav1.Priority_PRIORITY_STANDARD}
+	require.Value(shards.Execute(ctx, 1, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{Tenant: testTenant, RequestId: "waiter", Spec: spec}}}))
+
+	var sharePower int64
+	for deadline := time.Now().Add(3 * quota.RoundInterval); sharePower < spec.Power && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		registration := &ledgerpb.Registration{Cell: "p2-c0", Platform: "p2", Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}
+		require.Value(shards.Execute(ctx, 1, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: registration}}))
+		sharePower = require.Value(shards.Query(ctx, 1, &shardpb.Query{Kind: &shardpb.Query_Account{Account: testTenant}})).Quotas[0].RunningPower
+	}
+	var err error
+	if sharePower < spec.Power {
+		err = fmt.Errorf("shard 1 has running_power=%d, expected at least %d", sharePower, spec.Power)
+	}
+	require.ExpectedFailure(t, "quota-shares-need-shard-0", err)
 }

@@ -1668,7 +1668,9 @@ type QuotaUse struct {
 	// It has started, and was not stopped to free its quota.
 	HasStarted bool `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
 	// The milliseconds until a waiter expires.
-	Slack         int64 `protobuf:"varint,7,opt,name=slack,proto3" json:"slack,omitempty"`
+	Slack int64 `protobuf:"varint,7,opt,name=slack,proto3" json:"slack,omitempty"`
+	// The holder is a batch task that frees its quota at once, without waiting for a save.
+	YieldsFirst   bool `protobuf:"varint,8,opt,name=yields_first,json=yieldsFirst,proto3" json:"yields_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1752,13 @@ func (x *QuotaUse) GetSlack() int64 {
 		return x.Slack
 	}
 	return 0
+}
+
+func (x *QuotaUse) GetYieldsFirst() bool {
+	if x != nil {
+		return x.YieldsFirst
+	}
+	return false
 }
 
 // Result is the answer to a command.
@@ -1959,7 +1968,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xcb\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xee\x01\n" +
 	"\bQuotaUse\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +
@@ -1968,7 +1977,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x04rank\x18\x05 \x01(\x03R\x04rank\x12\x1f\n" +
 	"\vhas_started\x18\x06 \x01(\bR\n" +
 	"hasStarted\x12\x14\n" +
-	"\x05slack\x18\a \x01(\x03R\x05slack\"\xe9\x01\n" +
+	"\x05slack\x18\a \x01(\x03R\x05slack\x12!\n" +
+	"\fyields_first\x18\b \x01(\bR\vyieldsFirst\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

@@ -1649,6 +1649,16 @@ func (m *QuotaUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.YieldsFirst {
+		i--
+		if m.YieldsFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Slack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slack))
 		i--
@@ -2518,6 +2528,9 @@ func (m *QuotaUse) SizeVT() (n int) {
 	}
 	if m.Slack != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slack))
+	}
+	if m.YieldsFirst {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5995,6 +6008,26 @@ func (m *QuotaUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldsFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YieldsFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,7 +15,7 @@ func listClaimedDimensions(quota *ledgerpb.Quota) [2]*int64 {
 }
 
 // grantCriticalClaims returns a copy of accounts that holds each claim that fits in total beside what cannot be reclaimed. It lowers
-// the held amounts to total, first on the shards with a claim, and reports for each shard whether its tasks must yield.
+// the held amounts to total, first by the holders that yield first and then on the shards with a claim, and reports for each shard whether its tasks must yield.
 func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account, mustYield []bool) {
 	accounts = slices.Clone(accounts)
 	limits, mustYield := listClaimedDimensions(total), make([]bool, len(accounts))
@@ -64,15 +64,35 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 	if len(claimants) == 0 {
 		return accounts, mustYield
 	}
-	for _, shard := range slices.Concat(claimants, others) {
-		for index, limit := range limits {
-			if excess := min(held[index]-*limit, *listClaimedDimensions(accounts[shard].reclaimable)[index]); *limit != 0 && excess > 0 {
-				*listClaimedDimensions(accounts[shard].Held)[index] -= excess
-				held[index], mustYield[shard] = held[index]-excess, true
+	for _, isFirstPass := range []bool{true, false} {
+		for _, shard := range slices.Concat(claimants, others) {
+			firstYield := sumFirstYield(accounts[shard].holders)
+			for index, limit := range limits {
+				available := *listClaimedDimensions(accounts[shard].reclaimable)[index]
+				if firstAmount := min(available, *listClaimedDimensions(firstYield)[index]); isFirstPass {
+					available = firstAmount
+				} else {
+					available -= firstAmount
+				}
+				if excess := min(held[index]-*limit, available); *limit != 0 && excess > 0 {
+					*listClaimedDimensions(accounts[shard].Held)[index] -= excess
+					held[index], mustYield[shard] = held[index]-excess, true
+				}
 			}
 		}
 	}
 	return accounts, mustYield
+}
+
+// sumFirstYield returns the quota of the holders up to the last that yields first. A shard takes its victims in the order of holders.
+func sumFirstYield(holders []*ledgerpb.QuotaUse) *ledgerpb.Quota {
+	sum, isIncluded := &ledgerpb.Quota{}, false
+	for _, holder := range slices.Backward(holders) {
+		if isIncluded = isIncluded || holder.YieldsFirst; isIncluded {
+			AddAmounts(sum, &ledgerpb.Quota{RunningPower: holder.Power, ReservedWork: holder.Work})
+		}
+	}
+	return sum
 }
 
 // computeReclaimSlack returns the least slack that a claim of granted, a result of grantCriticalClaims, has at the next round.

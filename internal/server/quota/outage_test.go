@@ -1,9 +1,11 @@
 package quota
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -33,4 +35,18 @@ func TestOutageLeavesTheOtherShardsWhatTheDeadOneCannotUse(t *testing.T) {
 			t.Errorf("%s: running_power=%d, expected %d", name, actual, test.expected)
 		}
 	}
+}
+
+func TestNewLeaderRecoversTheShareInTransitToADeadShard(t *testing.T) {
+	var state outage
+	state.beginRound(listShards(2))
+
+	// The dead shard has a share of 100.
+	limited := state.limitTotal(&ledgerpb.Quota{RunningPower: 500}, []Account{newPowerAccount(1, 0), newPowerAccount(100, 0)}, listShards(2), 3)
+
+	var err error
+	if limited.RunningPower != 400 {
+		err = fmt.Errorf("running_power=%d, expected 400", limited.RunningPower)
+	}
+	require.ExpectedFailure(t, "failover-strands-quota-share", err)
 }

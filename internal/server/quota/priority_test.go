@@ -10,13 +10,16 @@ import (
 )
 
 // measureAccount returns the account of a shard with one cell and sharePower of total, after the submission of one task.
-func measureAccount(t *testing.T, total *ledgerpb.Quota, sharePower, taskPower int64, priority umbrav1.Priority) Account {
+func measureAccount(t *testing.T, total *ledgerpb.Quota, sharePower, taskPower int64, priority umbrav1.Priority, specEdits ...func(*ledgerpb.Spec)) Account {
 	const now, hour = 1_800_000_000_000, 3_600_000
 	shard := planner.New(ledger.NewState())
 	shard.BecomeLeader(now)
 	share := &ledgerpb.Quota{Tenant: total.Tenant, RunningPower: sharePower, Total: total}
 	telemetry := &ledgerpb.Telemetry{Sequence: 1, ValidUntil: now + 24*hour, PowerLimit: 2e6, HeatLimit: 2e6}
 	spec := &ledgerpb.Spec{Power: taskPower, MinPower: taskPower, Duration: hour, MaxDuration: hour, Deadline: now + 2*hour, Priority: priority}
+	for _, editSpec := range specEdits {
+		editSpec(spec)
+	}
 	for _, command := range []*ledgerpb.Command{
 		{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}}},
 		{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{{Cell: "p0-c0", Platform: "p0", Telemetry: telemetry}}}}},
@@ -31,7 +34,8 @@ func measureAccount(t *testing.T, total *ledgerpb.Quota, sharePower, taskPower i
 	if held.RunningPower+waiting.RunningPower != taskPower {
 		t.Fatalf("held = %v and waiting = %v, expected running_power=%d in total", held, waiting, taskPower)
 	}
-	return Account{Share: share, Held: held, waiting: waiting, reclaimable: shard.MeasureReclaimableQuota(total.Tenant), criticalClaims: shard.ListCriticalClaims(now, total.Tenant)}
+	return Account{Share: share, Held: held, waiting: waiting, reclaimable: shard.MeasureReclaimableQuota(total.Tenant), criticalClaims: shard.ListCriticalClaims(now, total.Tenant),
+		holders: shard.ListQuotaHolders(now, total.Tenant)}
 }
 
 func TestCriticalTaskGetsQuotaFromAnotherShard(t *testing.T) {

@@ -1,0 +1,33 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// checkRemoteBatchJobYields returns an error unless a claim spares the standard job of its own shard.
+func checkRemoteBatchJobYields(t *testing.T, forbidsSuspension bool) error {
+	total := &ledgerpb.Quota{Tenant: "tenant", RunningPower: 800e3}
+	accounts := []Account{
+		measureAccount(t, total, 400e3, 400e3, umbrav1.Priority_PRIORITY_STANDARD),
+		measureAccount(t, total, 400e3, 400e3, umbrav1.Priority_PRIORITY_BATCH, func(spec *ledgerpb.Spec) { spec.ForbidSuspension = forbidsSuspension }),
+	}
+	accounts[0].criticalClaims = []*ledgerpb.Quota{{RunningPower: 400e3}}
+	if _, mustYield := grantCriticalClaims(total, accounts); !slices.Equal(mustYield, []bool{false, true}) {
+		return fmt.Errorf("mustYield = %v, expected only shard 1, which has the batch job", mustYield)
+	}
+	return nil
+}
+
+func TestClaimTakesARemoteBatchJobBeforeALocalStandardJob(t *testing.T) {
+	require.NoError(t, checkRemoteBatchJobYields(t, false))
+}
+
+func TestClaimTakesARemoteBatchJobThatMustSaveBeforeALocalStandardJob(t *testing.T) {
+	require.ExpectedFailure(t, "quota-victims-prefer-own-shard", checkRemoteBatchJobYields(t, true))
+}
