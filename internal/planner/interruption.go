@@ -1,6 +1,7 @@
 package planner
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -58,7 +59,7 @@ func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
 	if !lifecycle.HasLostReservation(task) && fenceTime == Never {
 		if task.Spec.ForbidSuspension && ledger.IsOverrunning(task) && ledger.IsAccepting(task.Decision.Outcome) && canSaveOnRequest(now, task) {
 			// No extension fits, so retryStartedTask would fence it at reservationEnd.
-			return reservationEnd - p.estimateSaveTime(task)
+			return max(reservationEnd-p.estimateSaveTime(task), computeEarliestOverrunSave(task))
 		}
 		return Never
 	}
@@ -73,6 +74,20 @@ func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
 		saveTime = min(saveTime, fenceTime-p.estimateSaveTime(task))
 	}
 	return saveTime
+}
+
+// computeEarliestOverrunSave returns until when a restarted instance of an overrunning job runs before it saves again: for half
+// of the reservation with which it started, or for minExtension if that leaves its whole grace period. It is 0 for any other instance.
+func computeEarliestOverrunSave(task *ledgerpb.Task) int64 {
+	if task.Epoch <= 1 || len(task.Reservation) == 0 || task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED {
+		return 0
+	}
+	start, end := task.Reservation[0].Start, lifecycle.GetReservationEnd(task)
+	runTime := (end - start) / 2
+	if end-start >= minExtension+task.Spec.StopGracePeriod {
+		runTime = min(runTime, minExtension)
+	}
+	return start + runTime
 }
 
 // prepareInterruption handles a started task that no cell can cover. At its save time, a move without a target

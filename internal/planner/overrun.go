@@ -151,7 +151,17 @@ func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 // mustOfferQuota reports whether tasks wait for the quota of an overrunning job, and have not yet been offered its part.
 func (p *Planner) mustOfferQuota(task *ledgerpb.Task) bool {
 	owner := p.getTenant(task.Tenant)
-	return owner.hasQuotaWaiters() && (holdsReservation(task) || owner.isUnderShare)
+	if holdsReservation(task) {
+		// A share below the held power means that a task of another shard waits.
+		isWithheld := p.state.Policy().ShardCount > 1 && owner.limits.runningPower > 0 && p.getHeldLimits(owner).runningPower > owner.limits.runningPower
+		return owner.hasQuotaWaiters() || isWithheld
+	}
+	// A promoted waiter has yet to search for a cell.
+	promotedCounts := owner.promotedCounts
+	if w := p.backlog.waiters[task.Id]; w != nil && w.promotedPriority != 0 {
+		clear(promotedCounts[:w.promotedPriority+1])
+	}
+	return owner.hasQuotaWaiters() && owner.isUnderShare || slices.Max(promotedCounts[:]) > 0
 }
 
 // resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over.

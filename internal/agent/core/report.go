@@ -159,7 +159,9 @@ func (c *Cell) scheduleWorkWake(j *job) {
 // of what was left of its reservation has passed.
 func (c *Cell) computeProgressTime(j *job) int64 {
 	segments := j.task.Reservation
-	if j.progressSentAt == 0 || len(segments) == 0 {
+	// The rest of such a reservation is for the grace period, which must begin now unless the job gets an extension.
+	isInStopReserve := j.task.Spec.MayOverrun && j.task.Spec.ForbidSuspension && j.task.Spec.StopGracePeriod > 0 && j.workDone >= ledger.ComputeTotalWork(j.task)
+	if j.progressSentAt == 0 || len(segments) == 0 || isInStopReserve {
 		return j.progressAt
 	}
 	return max(j.progressAt, (j.progressSentAt+segments[len(segments)-1].End-c.clockOffset)/2)

@@ -81,6 +81,10 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 			}
 		}
 	}
+	if len(claimants) == 1 && slices.ContainsFunc(others, func(shard int) bool { return mustYield[shard] }) {
+		// Tasks yield whole, so the other shards may free enough to spare those of this one.
+		mustYield[claimants[0]] = false
+	}
 	return accounts, mustYield
 }
 

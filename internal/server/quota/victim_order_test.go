@@ -31,3 +31,19 @@ func TestClaimTakesARemoteBatchJobBeforeALocalStandardJob(t *testing.T) {
 func TestClaimTakesARemoteBatchJobThatMustSaveBeforeALocalStandardJob(t *testing.T) {
 	require.ExpectedFailure(t, "quota-victims-prefer-own-shard", checkRemoteBatchJobYields(t, true))
 }
+
+func TestClaimantYieldsOnlyAfterTheOtherShards(t *testing.T) {
+	total := &ledgerpb.Quota{Tenant: "tenant", RunningPower: 1000e3}
+	accounts := []Account{
+		measureAccount(t, total, 150e3, 100e3, umbrav1.Priority_PRIORITY_STANDARD),
+		measureAccount(t, total, 850e3, 850e3, umbrav1.Priority_PRIORITY_STANDARD),
+	}
+	accounts[0].criticalClaims = []*ledgerpb.Quota{{RunningPower: 500e3}}
+	if _, mustYield := grantCriticalClaims(total, accounts); !slices.Equal(mustYield, []bool{false, true}) {
+		t.Errorf("first mustYield = %v, expected only shard 1", mustYield)
+	}
+	accounts[1] = measureAccount(t, total, 500e3, 500e3, umbrav1.Priority_PRIORITY_STANDARD)
+	if _, mustYield := grantCriticalClaims(total, accounts); !slices.Equal(mustYield, []bool{true, false}) {
+		t.Errorf("second mustYield = %v, expected only shard 0", mustYield)
+	}
+}

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestOverrunningJobMakesProgressInLessThanItsGracePeriod(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("booking", 1500, 600*second, 685*second, onPlatform("p0"), startingAt(s.now+75*second))
+	s.submit("job", 1500, 4*second, 600*second, mayOverrun, withoutSuspension, onPlatform("p0"), withGracePeriod(90*second))
+	s.advanceEndless("job", 7*second)
+	s.expectSave("job")
+	s.handOff("job", 7*second)
+
+	s.advanceEndless("job", 30*second)
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	expectEqual(t, "move", s.tasks["job"].Move, nil)
+
+	s.advanceEndless("job", 10*second)
+	s.expectSave("job")
+}
+
+func TestOverrunningJobYieldsQuotaToAWaiterOfAnotherPlatform(t *testing.T) {
+	for _, hasCell := range []bool{true, false} {
+		s := newTestShard(t, 3, 1)
+		s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+		s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, asBatch, onPlatform("p0"))
+		s.advanceEndless("job", 4*second)
+		s.submit("waiter", 800, 2*second, hour, onPlatform("p1"))
+		if !hasCell {
+			s.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: "p1-c0"}})
+		}
+
+		s.advanceEndless("job", minute)
+
+		if hasCell {
+			s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
+		}
+		if runTime := ledger.EstimateWorkDone(s.tasks["job"], s.now) / (800 * watt); runTime < 55*second {
+			t.Errorf("hasCell=%t: the job has run for %d ms, expected at least 55 s", hasCell, runTime)
+		}
+	}
+}
+
+func TestOverrunningJobYieldsAWithheldShare(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setPolicy(&pb.Policy{ShardCount: 2})
+	s.setQuota(newPowerShare(1000))
+	s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, asBatch, onPlatform("p0"))
+	s.advanceEndless("job", 4*second)
+
+	s.setQuota(newPowerShare(200))
+	s.advanceEndless("job", 10*second)
+	expectEqual(t, "holds a reservation above the share", holdsReservation(s.tasks["job"]), false)
+
+	s.setQuota(newPowerShare(1000))
+	s.advanceEndless("job", 2*second)
+	expectEqual(t, "holds a reservation within the share", holdsReservation(s.tasks["job"]), true)
+}
+
+func TestOverrunningJobThatForbidsSuspensionYieldsQuota(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, asBatch, withoutSuspension, onPlatform("p0"))
+	s.advanceEndless("job", 4*second)
+	s.submit("waiter", 800, 2*second, minute, onPlatform("p1"))
+
+	s.advanceEndless("job", minute)
+
+	var err error
+	if status := s.tasks["waiter"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		err = fmt.Errorf("status of the waiter = %v, expected STATUS_SUCCEEDED", status)
+	}
+	require.ExpectedFailure(t, "unsuspendable-overrun-keeps-quota", err)
+}
