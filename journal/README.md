@@ -227,6 +227,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
 | A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
 | A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |
+| An overrunning job kept its quota from a waiting task | [bug-overrun-keeps-quota](bug-overrun-keeps-quota.md) |
+| An overrunning job restarted every second | [bug-overrun-restart-loop](bug-overrun-restart-loop.md) |
+| An overrunning job got half of its grace period | [bug-late-overrun-signal](bug-late-overrun-signal.md) |
+| A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
 | Any refusal let a cell unpack without a reservation | [bug-refused-unpacking-report](bug-refused-unpacking-report.md) |
@@ -276,6 +280,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
 | A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
 | A held clock step stalled its shard, or was followed too early | [bug-held-clock-step](bug-held-clock-step.md) |
+| Restarts in turn lost a held clock step | [bug-restarts-lose-held-clock-step](bug-restarts-lose-held-clock-step.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
 | A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
