@@ -1,23 +1,44 @@
 package planner
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestRestoreDoesNotRerunAJobWhoseResultHasOneCopy(t *testing.T) {
 	s, task := newRestoredShard(t, 1)
+	versions := []*pb.StoredVersion{newStoredCheckpoint(task, 1, 1, 1), newStoredResult(task, 1, 2, 2, &pb.StoredExit{})}
 
-	s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredResult(task, 1, 2, 2, &pb.StoredExit{}))
-	s.execute(newFinishCommand(false))
-	s.advance(10 * second)
-
-	var rerunErr error
-	if restored := s.tasks["job"]; restored.Status == pb.Status_STATUS_STARTED {
-		rerunErr = fmt.Errorf("the job runs again with epoch=%d", restored.Epoch)
+	s.sendInventories(versions[0], versions[1])
+	expectEqual(t, "cells without an inventory", s.readRestoreReport().CellsWithoutInventory, 2)
+	for _, cell := range restoredCells[1:] {
+		expectEqual(t, "requested sequence", ledger.FindReplica(s.state.Object(task.Id), cell).GetFetchingResult().GetSequence(), 2)
+		s.sendInventory(cell, &pb.InventoryReport{Versions: versions})
 	}
-	require.ExpectedFailure(t, "restore-discards-uncopied-result", rerunErr)
+	s.execute(newFinishCommand(false))
+
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "the result has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id).Replicas, ""), true)
+}
+
+func TestRestoreKeepsTheCheckpointIfTheResultIsNotCopied(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		s, task := newRestoredShard(t, 1)
+		checkpoint := newStoredCheckpoint(task, 1, 1, 1)
+		s.sendInventories(checkpoint, newStoredResult(task, 1, 2, 2, &pb.StoredExit{}))
+
+		if !isForced {
+			s.sendInventories(checkpoint)
+		}
+		s.execute(newFinishCommand(isForced))
+
+		object := s.state.Object(task.Id)
+		expectEqual(t, "reconciling", s.state.IsReconciling(), false)
+		expectEqual(t, "sequence of the content", object.Content.Sequence, 1)
+		expectEqual(t, "the checkpoint has its copies", s.state.HasRequiredCopies(object.Replicas, ""), true)
+		expectEqual(t, "a request remains", slices.ContainsFunc(object.Replicas, func(replica *pb.Replica) bool { return replica.FetchingResult != nil }), false)
+	}
 }

@@ -210,6 +210,8 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 		c.completeListing(result)
 	case operation.Kind == OperationAwaitStaging:
 		c.completeStagingWait(operation, result)
+	case operation == c.inventory.resultFetch:
+		c.completeResultFetch(result)
 	case operation.Task == nil:
 		c.completeObjectOperation(c.findObject(operation.ID), result)
 	default:

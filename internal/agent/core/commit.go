@@ -177,6 +177,16 @@ func (c *Cell) startCapture(j *job) {
 		return
 	}
 	o.markStored()
+	operation := j.describeCapture()
+	if partCount > 1 {
+		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
+	}
+	c.startJobOperation(j, operation)
+}
+
+// describeCapture returns the operation that captures the job's commit.
+func (j *job) describeCapture() *Operation {
+	pending := j.commit
 	operation := &Operation{
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
@@ -185,10 +195,7 @@ func (c *Cell) startCapture(j *job) {
 		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt}
 		operation.ExitedProgram = j.describeExitedProgram()
 	}
-	if partCount > 1 {
-		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
-	}
-	c.startJobOperation(j, operation)
+	return operation
 }
 
 func (c *Cell) completeCapture(j *job, result Result) {

@@ -11,7 +11,7 @@ import (
 // ExitedProgram is an instance whose program has exited, and whose result is only in its directories.
 // It lets another process capture that result. Its JSON form is stored.
 type ExitedProgram struct {
-	// Task has only the identity of the task and the instance, and an empty Spec.Exec.
+	// Task has only the identity of the task and the instance, an empty Spec.Exec, and the fields of Spec that a capture reads.
 	Task *ledgerpb.Task       `json:"task"`
 	Exit *ledgerpb.ExitReport `json:"exit"`
 	// LastSequence is that of the last capture that has begun.
@@ -35,8 +35,13 @@ func (j *job) describeExitedProgram() *ExitedProgram {
 	if j.phase != phaseExited || !j.hasEnded || j.origin.Spec.Exec == nil {
 		return nil
 	}
+	original := j.origin.Spec
+	spec := &ledgerpb.Spec{
+		Exec: &umbrav1.ExecJob{}, CheckpointMode: original.CheckpointMode, StateBytes: original.StateBytes, MemoryBytes: original.MemoryBytes,
+		Inputs: original.Inputs, OutputPaths: original.OutputPaths,
+	}
 	return &ExitedProgram{
-		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, Spec: &ledgerpb.Spec{Exec: &umbrav1.ExecJob{}}},
+		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, Spec: spec},
 		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence,
 		Outputs: slices.Clip(j.outputs), OutputCount: j.outputCount, UnannouncedOutputCount: j.unannouncedOutputCount,
 	}

@@ -25,6 +25,11 @@ type inventory struct {
 	retry        backoff
 	// fencedInstances has an entry without trees for each instance whose logs the cell has kept during the reconciliation.
 	fencedInstances []*ledgerpb.StoredVersion
+	// resultFetch is the fetch of a Replica.FetchingResult that is in progress, or nil.
+	resultFetch          *Operation
+	resultFetchStartedAt int64
+	// resultFetchCounts counts those fetches by object id. The last one raises the count to maxResultFetches.
+	resultFetchCounts map[uint64]int
 }
 
 func (c *Cell) isReconciling() bool {
@@ -34,7 +39,7 @@ func (c *Cell) isReconciling() bool {
 func (c *Cell) setReconciliation(state ledgerpb.Reconciliation) {
 	wasReconciling := c.isReconciling()
 	if state != c.inventory.state {
-		c.inventory = inventory{state: state, isListing: c.inventory.isListing}
+		c.inventory = inventory{state: state, isListing: c.inventory.isListing, resultFetch: c.inventory.resultFetch, resultFetchCounts: map[uint64]int{}}
 	}
 	if wasReconciling && !c.isReconciling() {
 		for _, o := range c.store.objects {
@@ -48,11 +53,12 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	v := &c.inventory
 	switch {
 	case v.state != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE || !c.isSynchronized || v.isListing || v.reportNumber != 0:
-	case !c.sensor.isKnown:
+	case !c.sensor.isKnown || v.resultFetch != nil:
 	case c.now < v.retry.retryAt:
 		return v.retry.retryAt
-	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool { return j.task == nil && j.hasUnsavedLogs }):
+	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool { return j.task == nil && j.hasUnsavedLogs || c.hasFencedResult(j) }):
 		// The instance is being stopped, and then joins fencedInstances.
+	case !v.isListed && c.startResultFetch():
 	case !v.isListed:
 		v.isListing = true
 		c.startOperation(&Operation{Kind: OperationList})

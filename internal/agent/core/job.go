@@ -149,6 +149,10 @@ func (c *Cell) advanceJob(j *job) {
 	if !c.hasSchedule {
 		return // Only a schedule tells whether a saved exit is obsolete.
 	}
+	if c.hasFencedResult(j) {
+		c.captureFencedResult(j)
+		return
+	}
 	wasSending := j.takesPoints() && j.commit.isPeriodicTransfer()
 	if j.phase != phaseAbsent && !c.isCurrent(j) {
 		c.removeInstance(j)
@@ -318,6 +322,9 @@ func (c *Cell) completeJobOperation(j *job, result Result) {
 		return
 	}
 	j.stageOutputs(result.Outputs)
+	if !j.isCancelled && c.hasFencedResult(j) {
+		c.completeFencedCapture(j, result)
+	}
 	if j.isCancelled || !c.isCurrent(j) {
 		return
 	}

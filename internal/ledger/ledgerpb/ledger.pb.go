@@ -3000,9 +3000,11 @@ type Replica struct {
 	IsPartner bool `protobuf:"varint,62,opt,name=is_partner,json=isPartner,proto3" json:"is_partner,omitempty"`
 	// The cell had verified Object.content, and that copy is now damaged or on a disk that the cell no longer has.
 	// Its chunks may still be needed, so the replica stays until the others have the required copies.
-	HadCopy       bool `protobuf:"varint,63,opt,name=had_copy,json=hadCopy,proto3" json:"had_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HadCopy bool `protobuf:"varint,63,opt,name=had_copy,json=hadCopy,proto3" json:"had_copy,omitempty"`
+	// During a reconciliation: the result that the cell is to fetch from the other replicas before its inventory.
+	FetchingResult *Content `protobuf:"bytes,160,opt,name=fetching_result,json=fetchingResult,proto3" json:"fetching_result,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -3103,6 +3105,13 @@ func (x *Replica) GetHadCopy() bool {
 		return x.HadCopy
 	}
 	return false
+}
+
+func (x *Replica) GetFetchingResult() *Content {
+	if x != nil {
+		return x.FetchingResult
+	}
+	return nil
 }
 
 // Cell is the state of one compute cell.
@@ -4700,7 +4709,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xce\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x8f\x03\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -4712,7 +4721,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0efetching_point\x18= \x01(\v2\x15.umbra.ledger.ContentR\rfetchingPoint\x12\x1d\n" +
 	"\n" +
 	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
-	"\bhad_copy\x18? \x01(\bR\ahadCopy\"\x95\x06\n" +
+	"\bhad_copy\x18? \x01(\bR\ahadCopy\x12?\n" +
+	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\"\x95\x06\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -4983,26 +4993,27 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	27, // 47: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
 	23, // 48: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
 	23, // 49: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	33, // 50: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 51: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 52: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	36, // 53: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 54: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 55: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 56: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 57: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 58: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 59: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 60: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 61: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	36, // 62: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 63: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 64: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	23, // 50: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 51: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 52: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 53: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	36, // 54: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 55: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 56: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 57: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 58: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 59: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 60: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 61: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 62: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	36, // 63: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 64: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 65: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

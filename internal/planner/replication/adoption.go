@@ -220,7 +220,11 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 // isUnacknowledged reports whether the inventories show that version has not replaced earlier. A holder of both may
 // only have missed the news, so version must also lack copies if one disk, or each without an inventory, had one.
 func (m *Manager) isUnacknowledged(version, earlier *ledgerpb.ListedVersion) bool {
-	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+max(1, m.countCellsWithoutInventory("")) < ledger.RequiredCopies
+	unlistedDiskCount := uint64(1)
+	if m.state.Setting(copyingResultsKey) == nil {
+		unlistedDiskCount = max(1, m.countCellsWithoutInventory(""))
+	}
+	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+unlistedDiskCount < ledger.RequiredCopies
 }
 
 // canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.

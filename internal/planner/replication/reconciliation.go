@@ -27,6 +27,8 @@ const (
 	deferredCellPrefix = "restore/deferred/"
 	// previousCellCountKey has, in decimal, the highest InventoryReport.PreviousCellCount that is later than the backup.
 	previousCellCountKey = "restore/cell-count"
+	// copyingResultsKey exists once every cell has sent an inventory, and some were asked to fetch a result and repeat it.
+	copyingResultsKey = "restore/copying-results"
 )
 
 // ReconcileInventory records the versions on a cell's disk. After the last inventory, each task adopts one of its versions.
@@ -36,11 +38,16 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 		return &ledgerpb.Result{}
 	}
 	report := m.readReportSummary()
-	if err := cmp.Or(m.recordInventory(now, cell.Record, inventory, report), m.commitReportLists(now, report)); err != nil {
+	var fetchingCells []string
+	err := m.recordInventory(now, cell.Record, inventory, report)
+	if err == nil && inventory.IsLast {
+		fetchingCells, err = m.completeInventory(now, cellName, report)
+	}
+	if err := cmp.Or(err, m.commitReportLists(now, report)); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	transaction := m.committer.NewTransaction(now)
-	if inventory.IsLast {
+	if inventory.IsLast && !slices.Contains(fetchingCells, cellName) {
 		record := lifecycle.CopyCell(cell.Record)
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
 		transaction.Cells = []*ledgerpb.Cell{record}
@@ -95,17 +102,21 @@ func (m *Manager) recordInventory(now int64, cell *ledgerpb.Cell, inventory *led
 		}
 	}
 	if count := int(inventory.PreviousCellCount); count > m.getPreviousCellCount() && inventory.CellCountTime >= report.BackupTime.AsTime().UnixMilli() {
-		if err := m.commitSetting(now, previousCellCountKey, []byte(strconv.Itoa(count))); err != nil {
-			return err
-		}
+		return m.commitSetting(now, previousCellCountKey, []byte(strconv.Itoa(count)))
 	}
-	if !inventory.IsLast {
-		return nil
+	return nil
+}
+
+// completeInventory follows the last part of a cell's inventory. It returns the cells that must fetch a result and repeat theirs before the adoption.
+func (m *Manager) completeInventory(now int64, cellName string, report *umbrav1.RestoreReport) (fetchingCells []string, err error) {
+	if report.CellsWithoutInventory = m.countCellsWithoutInventory(cellName); report.CellsWithoutInventory > 0 {
+		return nil, nil
 	}
-	if report.CellsWithoutInventory = m.countCellsWithoutInventory(cell.Name); report.CellsWithoutInventory > 0 {
-		return nil
+	if fetchingCells, err = m.requestResultCopies(now); err != nil || len(fetchingCells) > 0 {
+		report.CellsWithoutInventory = uint64(len(fetchingCells))
+		return fetchingCells, err
 	}
-	return m.adoptListedVersions(now, report)
+	return nil, m.adoptListedVersions(now, report)
 }
 
 // recordDiscardedInstance also takes an instance of a finished task, because a later inventory may show a requeue of it.
@@ -227,7 +238,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if err := m.adoptListedVersions(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
-	if err := m.failUnboundTasks(now, report); err != nil {
+	if err := cmp.Or(m.failUnboundTasks(now, report), m.clearResultRequests(now)); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	for _, object := range m.state.Objects() {
@@ -247,7 +258,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, previousCellCountKey, backupSequenceKey),
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, previousCellCountKey, copyingResultsKey, backupSequenceKey),
 		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
 	resumeExpiry(m.state, transaction, report.RestoreTime.AsTime().UnixMilli())
 	for cell := range m.state.Cells("") {

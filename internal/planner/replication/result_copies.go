@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A restored task does not adopt a result that has fewer copies than its checkpoint. So that a job which has
+// succeeded need not run again, the checkpoint's holders are asked, once, to fetch the result and repeat their inventories.
+
+// requestResultCopies makes those requests, and returns the cells that have got one.
+func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
+	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+		task := m.findListedTask(setting)
+		if task == nil || !m.committer.HasVersion3() || hasResultRequest(m.state.Object(task.Id)) {
+			continue
+		}
+		result, targets := m.findUncopiedResult(task, decodeListedVersions(setting))
+		if len(targets) == 0 {
+			continue
+		}
+		transaction := m.committer.NewTransaction(now)
+		transaction.Settings = []*ledgerpb.Setting{{Key: copyingResultsKey, Value: []byte{1}, Revision: transaction.Sequence}}
+		object := m.IncludeObject(transaction, task)
+		for _, source := range result.Holders {
+			m.DesignateReplica(object, m.state.Cell(source.Cell).Record)
+		}
+		for _, target := range targets {
+			record := lifecycle.CopyCell(m.state.Cell(target.Cell).Record)
+			record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+			m.DesignateReplica(object, record).FetchingResult = result.Checkpoint.Content
+			transaction.Cells, fetchingCells = append(transaction.Cells, record), append(fetchingCells, target.Cell)
+		}
+		if err := m.committer.Commit(transaction); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(fetchingCells)
+	return slices.Compact(fetchingCells), nil
+}
+
+// findUncopiedResult returns the successful result that the task would discard, and the holders of its checkpoint
+// that lack it. It returns no holders if a cell that the copy needs is disconnected or has no storage.
+func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (*ledgerpb.ListedVersion, []*ledgerpb.Replica) {
+	candidates, result := m.listCandidates(task, m.listHeldVersions(task, listed))
+	if result.GetExit() == nil || isFailure(result.Exit) {
+		return nil, nil
+	}
+	chosen, object := m.chooseCheckpoint(task, candidates), m.editObject(0, task)
+	isUnusable := func(holder *ledgerpb.Replica) bool {
+		return !lifecycle.IsConnected(m.state, holder.Cell) ||
+			ledger.FindReplica(object, holder.Cell) == nil && object.ReservedBytes > m.state.Cell(holder.Cell).GetVacancy().Storage
+	}
+	if len(chosen.GetCheckpoint().GetContent().GetStateTree()) == 0 || slices.ContainsFunc(slices.Concat(result.Holders, chosen.Holders), isUnusable) {
+		return nil, nil
+	}
+	return result, slices.DeleteFunc(slices.Clone(chosen.Holders), func(holder *ledgerpb.Replica) bool {
+		return ledger.FindReplica(&ledgerpb.Object{Replicas: result.Holders}, holder.Cell) != nil
+	})
+}
+
+func hasResultRequest(object *ledgerpb.Object) bool {
+	return slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool { return replica.FetchingResult != nil })
+}
+
+func (m *Manager) clearResultRequests(now int64) error {
+	for _, old := range m.state.Objects() {
+		if !hasResultRequest(old) {
+			continue
+		}
+		object := proto.CloneOf(old)
+		for _, replica := range object.Replicas {
+			replica.FetchingResult = nil
+		}
+		transaction := m.committer.NewTransaction(now)
+		transaction.Objects = []*ledgerpb.Object{object}
+		if err := m.committer.Commit(transaction); err != nil {
+			return err
+		}
+	}
+	return nil
+}
