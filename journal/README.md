@@ -341,7 +341,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
-| A restore discards a result that has not been copied | [bug-restore-discards-uncopied-result](bug-restore-discards-uncopied-result.md) |
+| A restore discarded a result that had not been copied | [bug-restore-discards-uncopied-result](bug-restore-discards-uncopied-result.md) |
+| Saves draw power that no budget holds | [bug-saves-exceed-power](bug-saves-exceed-power.md) |
 | A restore gave a transferred request ID two tasks | [bug-restore-duplicates-transferred-request](bug-restore-duplicates-transferred-request.md) |
 | A restored stage read an earlier producer | [bug-restore-earlier-producer](bug-restore-earlier-producer.md) |
 | A restore gave a requeued stage an empty input | [bug-restore-empties-input](bug-restore-empties-input.md) |

@@ -8,6 +8,6 @@
 but a signal could then fail that call. At first the clock applied only to a job that was seen to ignore `SIGCHLD`, but `SA_NOCLDWAIT` does not show in `/proc`.
 The clock includes interrupts and steal time, so the host's share of those is deducted, up to 20%. The monitors wait for the end of the stop, which leaves 0.18 W.
 
-Saves and transfers are still outside every budget: four images of 300 MiB took 11 s of CPU time, which 0.2 W pays for in 7 minutes. No fix was attempted.
+Saves and transfers are still outside every budget: four images of 300 MiB took 11 s of CPU time, which 0.2 W pays for in 7 minutes. [One fix was tried](bug-saves-exceed-power.md).
 
 **Test.** `TestCPUTimeIncludesChildrenThatNobodyReaps` and `TestLimitMonitorSleepsWhileItsJobIsStopped`. `TestSaveStaysWithinThePowerOfItsJob` is an expected failure.

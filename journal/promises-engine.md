@@ -4,8 +4,6 @@
   and files alone give a wrong result unless the program is crash-safe. The guarantees say so, and the README's opening now speaks of saved state.
 - **A job that 0.1.0 saved at an arbitrary instant may repeat what it appends.** No fix exists. A crash-safe program and one that appends blindly leave the same checkpoint and spec fields.
   The first must resume, or an acknowledged checkpoint is lost, and the second must start again.
-- **Every cell stays inside its limits, but saves are not metered.** Open, and no code was tried. A drain of four suspended jobs of 300 MiB took 14.5 s of CPU time, about 110 J, on a cell with 0.2 W to spare (one run, loaded host).
-  Pacing would stretch that to nine minutes, and without end at the safety share. On a failing cell the limit and the state therefore exclude each other. On a healthy one the move could wait for power, at the
-  cost of deadlines. That needs the planner to reserve power for moves, and the agent to pace hashing and sending: the agent drew four fifths of the peak.
+- **Every cell stays inside its limits, but saves are not metered.** Open. Moves that wait for power [were tried](bug-saves-exceed-power.md), and leave jobs on a cell that has none.
 - **Safety loads always keep their share, but jobs draw for up to 4 s after the last reading.** The condition stays. An agent cannot follow a cut of which it has not heard, and the brief allows 5 s.
 - **Jobs are told to fence outside stores with a variable that went stale in process mode.** Already resolved: that mode has no such variable, and the manual names `umbra job epoch`.
