@@ -1604,9 +1604,11 @@ func (x *CreateArtifact) GetIsDirectory() bool {
 }
 
 type CommitArtifact struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Content  *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Receipts []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// As Object.unpacked_bytes.
+	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1653,6 +1655,13 @@ func (x *CommitArtifact) GetReceipts() []*Receipt {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *CommitArtifact) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
 }
 
 // QuotaUse is a task that holds its tenant's quota, or waits for it.
@@ -1965,10 +1974,11 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\x9c\x01\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xee\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xee\x01\n" +
 	"\bQuotaUse\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +

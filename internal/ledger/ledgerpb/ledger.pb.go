@@ -452,7 +452,7 @@ type Spec struct {
 	Original *Amendment `protobuf:"bytes,82,opt,name=original,proto3" json:"original,omitempty"`
 	// Counts the replacements of a task's spec.
 	Revision uint32 `protobuf:"varint,83,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The storage that an instance needs to unpack its image and directory inputs. 0 until an UnpackingReport sets it.
+	// The storage that an instance needs to unpack its image and directory inputs. It sums their Object.unpacked_bytes until an UnpackingReport raises it.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	// The part of unpacked_bytes that the task's object already reserves; see ledger.SetUnpackedBytes.
 	CoveredUnpackedBytes int64 `protobuf:"varint,151,opt,name=covered_unpacked_bytes,json=coveredUnpackedBytes,proto3" json:"covered_unpacked_bytes,omitempty"`
@@ -2767,7 +2767,10 @@ type Object struct {
 	// The task has ended without success, and its last state is kept for download.
 	KeepsState bool `protobuf:"varint,52,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
 	// The artifact is an archive; see INPUT_FORM_DIRECTORY.
-	IsDirectory   bool `protobuf:"varint,90,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	IsDirectory bool `protobuf:"varint,90,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// The storage that unpacking the artifact takes: as a directory if is_directory, or else as an image.
+	// 0 if its upload did not measure that, as before version 3 of the directory.
+	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2912,6 +2915,13 @@ func (x *Object) GetIsDirectory() bool {
 		return x.IsDirectory
 	}
 	return false
+}
+
+func (x *Object) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
 }
 
 // UnsavedLogs names the only cell with the logs that an instance wrote after its last
@@ -4684,7 +4694,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
 	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\x12$\n" +
-	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\"\xbf\x04\n" +
+	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\"\xe7\x04\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -4705,7 +4715,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\funsaved_logs\x183 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\x12\x1f\n" +
 	"\vkeeps_state\x184 \x01(\bR\n" +
 	"keepsState\x12!\n" +
-	"\fis_directory\x18Z \x01(\bR\visDirectory\"Y\n" +
+	"\fis_directory\x18Z \x01(\bR\visDirectory\x12&\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"Y\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +

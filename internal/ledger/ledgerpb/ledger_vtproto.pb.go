@@ -2324,6 +2324,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.TaskFinishedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskFinishedAt))
 		i--
@@ -4721,6 +4728,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.TaskFinishedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TaskFinishedAt))
+	}
+	if m.UnpackedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11758,6 +11768,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TaskFinishedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpackedBytes", wireType)
+			}
+			m.UnpackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpackedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
