@@ -1,11 +1,14 @@
 # A task is planned before its unpacked size is known
 
 **Found by** an independent test of inputs. A booked critical task was rejected at its start, because later work had taken the storage for its unpacked input. Another evicted a job from a
-cell that was too small for it, and then a second job. Both are open, as `window-lacks-unpacked-storage`.
+cell that was too small for it, and then a second job.
 
-**Cause.** Only a starting instance measures an archive.
+**Cause.** Only a starting instance measured an archive.
 
-**Considered, and not attempted.** Reserving the limit, 20 times the archive plus 256 MiB, rejects tasks that fit. Unpacking without a reservation
-[fills other jobs' disks](bug-storage-of-unpacked-inputs.md). A fix must measure an artifact at its upload, and copy the size into each task.
+**Fix.** The cell that completes an upload measures it, as a directory or else as an image. The artifact's record keeps the size from version 3 of the directory on, and a submission
+copies it. The instance still measures, and raises a size that is too low. The cost is up to 10 s at the end of the upload of any tar archive.
 
-**Test.** `TestReservedWindowHoldsTheStorageOfUnpackedInputs` is an expected failure.
+**Still open,** as `window-lacks-unpacked-storage`: an artifact of an earlier release, or one that takes longer to read. The bound keeps the last call of an upload within its client's timeout.
+Reserving the limit for those, 20 times the archive plus 256 MiB, would reject tasks that fit. They need a measurement in the background, which was not attempted.
+
+**Tests.** `TestFirstDecisionCountsTheUnpackedSizeOfAnUpload`, `TestSizeFromAnUploadUsesTheReservationOfItsArchive`. `TestReservedWindowHoldsTheStorageOfUnpackedInputs` is the expected failure.

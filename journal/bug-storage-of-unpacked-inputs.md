@@ -16,7 +16,7 @@ for the archive, then into all of their tenant's. A strict cell deadlocks, becau
 - The cell never writes beyond the reservation. The measurement follows no symlink and counts a repeated layer once. If it proves too low, the cell asks for half as much again, and starts afresh.
 
 **Cost.** A cell reads an archive once more, and a task's first start waits for one more commit. Jobs that share an unpacked input each reserve it, as they
-do its archive, so fewer fit on a small disk. A window that is reserved before the measurement does not hold that storage. The field needs version 3 of the directory;
+do its archive, so fewer fit on a small disk. A window that is reserved [before the measurement](bug-late-measurement-of-inputs.md) does not hold that storage. The field needs version 3 of the directory;
 until then a cell unpacks without a reservation, as the releases did.
 
 **Tests.** `TestTasksThatFillTheStorageUnpackTheirInputsInTurns` and the others of `planner/unpacking_test.go`, `TestInstanceUnpacksOnlyAfterThePlannerHasAnswered`,

@@ -71,7 +71,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.store.Faults, c.store.OnDamage = a.Disk, c.suspectObject
 	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), inputBudget{c})
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
-		OpenInput: c.inputCache.OpenForPeer, CheckImage: c.checkImage, AwaitStaging: c.awaitStaging,
+		OpenInput: c.inputCache.OpenForPeer, CheckImage: c.checkImage, AwaitStaging: c.awaitStaging, MeasureArtifact: c.measureArtifact,
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },

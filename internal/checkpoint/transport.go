@@ -72,6 +72,8 @@ type TransportConfig struct {
 	// AwaitStaging, if set, waits until this cell has staged the inputs of a task that moves here, or returns why it could not.
 	// The error wraps ErrNotFound if no other cell could either.
 	AwaitStaging func(context.Context, ObjectID) error
+	// MeasureArtifact, if set, returns what an uploaded artifact unpacks to, or 0.
+	MeasureArtifact func(ctx context.Context, snapshot Snapshot, isDirectory bool) int64
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.

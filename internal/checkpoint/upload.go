@@ -33,6 +33,8 @@ type UploadRequest struct {
 	// unlike BLAKE3 it is in every standard library.
 	Size   int64
 	SHA256 [sha256.Size]byte
+	// IsDirectory is passed to TransportConfig.MeasureArtifact.
+	IsDirectory bool
 	// Data is ignored unless Offset equals the number of staged bytes.
 	Offset int64
 	Data   []byte
@@ -46,6 +48,8 @@ type UploadResult struct {
 	// per peer of the chain.
 	Tree     Tree
 	Receipts []Receipt
+	// UnpackedBytes is then the result of TransportConfig.MeasureArtifact.
+	UnpackedBytes int64
 }
 
 // Upload stages a part on the first peer of the chain. When that completes the
@@ -60,7 +64,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 		return UploadResult{}, err
 	}
 	defer s.close()
-	upload := &pb.Upload{Size: request.Size, Digest: request.SHA256[:], Offset: request.Offset, PartSize: int64(len(request.Data))}
+	upload := &pb.Upload{Size: request.Size, Digest: request.SHA256[:], Offset: request.Offset, PartSize: int64(len(request.Data)), IsDirectory: request.IsDirectory}
 	if err := s.writeMessage(frameUpload, upload); err != nil {
 		return UploadResult{}, err
 	}
@@ -76,7 +80,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 	if err != nil {
 		return UploadResult{}, err
 	}
-	result := UploadResult{StagedBytes: reply.StagedBytes, Tree: newTree(reply.Tree)}
+	result := UploadResult{StagedBytes: reply.StagedBytes, Tree: newTree(reply.Tree), UnpackedBytes: reply.UnpackedBytes}
 	if result.Tree.Exists() {
 		result.Receipts, err = s.decodeReceipts(request.Chain, reply.Receipts)
 	}
@@ -107,6 +111,9 @@ func (t transfer) acceptUpload(s *stream, chain []Peer) error {
 		}
 		reply.Tree = &pb.TreeHeader{ManifestDigest: snapshot.Result.Digest[:], DataBytes: snapshot.Result.Bytes}
 		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{{Grant: replicaToken}}, receipts)
+		if t.config.MeasureArtifact != nil {
+			reply.UnpackedBytes = t.config.MeasureArtifact(s.ctx, snapshot, upload.IsDirectory)
+		}
 	}
 	err = s.writeMessage(frameReply, reply)
 	s.finish(nil, nil)

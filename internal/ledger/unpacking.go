@@ -2,17 +2,22 @@ package ledger
 
 import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 
-// SetUnpackedBytes revises the spec of task, a new record. Its object reserves the archives, which are needed only until
-// the job starts, and a version in transit, which is needed only from then on. The unpacked inputs can use the smaller of the two.
+// SetUnpackedBytes revises the spec of task, a new record.
 func SetUnpackedBytes(task *ledgerpb.Task, byteCount int64) {
-	spec := ReviseSpec(task)
+	ReviseSpec(task).UnpackedBytes = byteCount
+	CoverUnpackedBytes(task.Spec)
+}
+
+// CoverUnpackedBytes sets the CoveredUnpackedBytes of spec, which no record has yet. A task's object reserves the archives, which are needed only until
+// the job starts, and a version in transit, which is needed only from then on. The unpacked inputs can use the smaller of the two.
+func CoverUnpackedBytes(spec *ledgerpb.Spec) {
 	var archiveBytes int64
 	for _, input := range spec.Inputs {
 		if input.Form != ledgerpb.InputForm_INPUT_FORM_AS_STORED {
 			archiveBytes += input.SizeBytes
 		}
 	}
-	spec.UnpackedBytes, spec.CoveredUnpackedBytes = byteCount, min(byteCount, archiveBytes, GetCheckpointBytes(spec))
+	spec.CoveredUnpackedBytes = min(spec.UnpackedBytes, archiveBytes, GetCheckpointBytes(spec))
 }
 
 // GetUnpackedStorage returns what the unpacked inputs of task, which may be nil, add to its object on the named

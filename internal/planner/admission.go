@@ -25,6 +25,10 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 	task.Tenant = command.Tenant
 	task.RequestId = command.RequestId
 	task.Spec = command.Spec
+	if task.Spec.GetUnpackedBytes() > 0 {
+		task.Spec = ledger.CopyMessage(task.Spec)
+		ledger.CoverUnpackedBytes(task.Spec)
+	}
 	task.Revision = 1
 	task.Status = ledgerpb.Status_STATUS_PENDING
 	task.SubmittedAt = now

@@ -115,3 +115,11 @@ func TestUnpackedBytesNeedVersion3(t *testing.T) {
 	s.planner.SetVersion3Check(func() bool { return false })
 	s.expectRefusal(newUnpackingCommand(s.submit("job", 10, minute, hour, asProgramWithState(1000)), 1), pb.Refusal_REFUSAL_UNKNOWN_COMMAND, "version 3")
 }
+
+func TestSizeFromAnUploadUsesTheReservationOfItsArchive(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	task := s.submit("job", 10, minute, hour, asProgramWithState(1000), func(spec *pb.Spec) {
+		spec.Inputs, spec.UnpackedBytes = []*pb.Input{{Artifact: "tree", SizeBytes: 600, Form: pb.InputForm_INPUT_FORM_DIRECTORY}}, 700
+	})
+	expectEqual(t, "storage of the job's cell", s.state.Cell(task.Cell).ReservedStorage, 2700)
+}

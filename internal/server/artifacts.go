@@ -161,7 +161,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
 	request := checkpoint.UploadRequest{
 		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: peer.RelayPriority,
-		Size: object.ReservedBytes, Offset: offset, Data: data,
+		Size: object.ReservedBytes, Offset: offset, Data: data, IsDirectory: object.IsDirectory,
 	}
 	if _, err := hex.Decode(request.SHA256[:], []byte(object.Digest)); err != nil {
 		return checkpoint.UploadResult{}, err
@@ -185,7 +185,8 @@ func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset
 
 func newCommitCommand(result checkpoint.UploadResult) *ledgerpb.ArtifactCommand {
 	commit := &ledgerpb.CommitArtifact{
-		Content: &ledgerpb.Content{Sequence: artifactSequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
+		Content:       &ledgerpb.Content{Sequence: artifactSequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
+		UnpackedBytes: result.UnpackedBytes,
 	}
 	for _, receipt := range result.Receipts {
 		if receipt.Err == nil {

@@ -87,9 +87,11 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 
 // applyPins fills in the inputs and the submission deadline of submit, and returns the first error of its pins.
 func applyPins(submit *ledgerpb.SubmitCommand, pins map[artifactName]*artifactPin) (err error) {
+	submit.Spec.UnpackedBytes = 0 // A submission may be pinned again.
 	for input := range listArtifactInputs(submit.Spec) {
 		pin := pins[artifactName{submit.Tenant, input.Artifact}]
 		describeArtifact(input, pin.artifact)
+		submit.Spec.UnpackedBytes += getUnpackedBytes(input, pin.artifact)
 		input.Digest = pin.digest
 		err = cmp.Or(err, pin.err)
 		submit.SubmissionDeadline = min(cmp.Or(submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
@@ -103,6 +105,14 @@ func describeArtifact(input *ledgerpb.Input, artifact *ledgerpb.Object) {
 	if artifact.GetIsDirectory() && input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
 		input.Form = ledgerpb.InputForm_INPUT_FORM_DIRECTORY
 	}
+}
+
+// getUnpackedBytes returns the size that the upload of artifact has measured, or 0 if input uses it in another form.
+func getUnpackedBytes(input *ledgerpb.Input, artifact *ledgerpb.Object) int64 {
+	if isImage := input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE; isImage == artifact.GetIsDirectory() {
+		return 0
+	}
+	return artifact.GetUnpackedBytes()
 }
 
 // isMissingInput reports whether err says that an artifact does not exist or is incomplete.
@@ -140,6 +150,7 @@ func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledg
 			return err
 		}
 		describeArtifact(input, object.Object)
+		spec.UnpackedBytes += getUnpackedBytes(input, object.Object)
 	}
 	return nil
 }

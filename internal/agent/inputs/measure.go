@@ -10,20 +10,25 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// measureArchive returns the storage that unpacking an archive takes at its peak, and writes nothing. It counts every
-// file of an image that is a tar archive as one layer, and follows no symlink, so an unusual archive may need more.
-func measureArchive(ctx context.Context, archivePath string, hasLayers bool, maxBytes int64) (totalBytes int64, err error) {
+// measureArchive is MeasureContent for a file.
+func measureArchive(ctx context.Context, archivePath string, archiveBytes int64, hasLayers bool) (int64, error) {
 	file, err := os.Open(archivePath)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	limit := unpackLimit{maxBytes, func(byteCount int64) error {
+	return MeasureContent(ctx, file, archiveBytes, hasLayers)
+}
+
+// MeasureContent returns the storage that unpacking an archive takes at its peak, and writes nothing. It counts every
+// file of an image that is a tar archive as one layer, and follows no symlink, so an unusual archive may need more.
+func MeasureContent(ctx context.Context, archive io.Reader, archiveBytes int64, hasLayers bool) (totalBytes int64, err error) {
+	limit := unpackLimit{computeUnpackedLimit(archiveBytes), func(byteCount int64) error {
 		totalBytes += byteCount
 		return nil
 	}}
 	outer, layers := &extractor{limit: limit, requiresEndMarker: true}, &extractor{limit: limit}
-	err = outer.measureStream(ctx, file, func(content io.Reader) {
+	err = outer.measureStream(ctx, archive, func(content io.Reader) {
 		if hasLayers {
 			_ = layers.measureStream(ctx, content, func(io.Reader) {}) // The file may be no layer. Unpacking reports a malformed one.
 		}

@@ -41,7 +41,7 @@ func (s *Staging) measureInput(ctx context.Context, task *ledgerpb.Task, index i
 		if err != nil {
 			return err
 		}
-		byteCount, err := measureArchive(ctx, archivePath, isImage(input), computeUnpackedLimit(input.SizeBytes))
+		byteCount, err := measureArchive(ctx, archivePath, input.SizeBytes, isImage(input))
 		e.unpackedBytes.Store(byteCount)
 		return markUnusable(ctx, err)
 	})

@@ -971,7 +971,9 @@ type Reply struct {
 	Tree     *TreeHeader `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
 	Receipts []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// For a query with include_sha256. Release 0.1.0 omits it.
-	Sha256        []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// With the tree of an upload, what the artifact unpacks to; 0 if that is unknown.
+	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1043,13 @@ func (x *Reply) GetSha256() []byte {
 	return nil
 }
 
+func (x *Reply) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
+}
+
 // Upload announces part_size bytes of an artifact, which the receiver then requests.
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1048,6 +1057,7 @@ type Upload struct {
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	PartSize      int64                  `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	IsDirectory   bool                   `protobuf:"varint,30,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1118,13 @@ func (x *Upload) GetPartSize() int64 {
 		return x.PartSize
 	}
 	return 0
+}
+
+func (x *Upload) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
 }
 
 // Outcome ends a stream.
@@ -1350,18 +1367,20 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectories\"f\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
-	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xe0\x01\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\x88\x02\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
 	"\x04tree\x18\x03 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x04tree\x125\n" +
 	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
-	"\x06sha256\x18\x05 \x01(\fR\x06sha256\"i\n" +
+	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12&\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\x8c\x01\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1b\n" +
-	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\"u\n" +
+	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\x12!\n" +
+	"\fis_directory\x18\x1e \x01(\bR\visDirectory\"u\n" +
 	"\aOutcome\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x125\n" +
 	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"{\n" +

@@ -40,6 +40,9 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		object.ExpiresAt = now + m.getObjectRetention()
+		if m.committer.HasVersion3() {
+			object.UnpackedBytes = kind.Commit.UnpackedBytes
+		}
 	case *ledgerpb.ArtifactCommand_PinUntil:
 		if old.Content == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
