@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -22,12 +24,27 @@ func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
 	if update.Record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE {
 		h.discardedInstances = c.listDiscardedInstances()
 	}
-	h.notices = append(h.notices, update.Notices...)
+	h.notices = append(h.notices, h.listNewNotices(update)...)
 	h.notices = h.notices[max(0, len(h.notices)-ledger.MaxNoticesPerCell):]
 	if record := update.Record; record != nil &&
 		(record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE || ledger.ComparePublications(record.Telemetry, h.record.GetTelemetry()) > 0) {
 		h.record = record
 	}
+}
+
+// listNewNotices returns the notices of update that h lacks. Only a full update, such as that of a new leader, repeats any.
+func (h *historyCache) listNewNotices(update *agentpb.ScheduleUpdate) []*ledgerpb.TaskNotice {
+	if !update.Full || len(update.Notices) == 0 {
+		return update.Notices
+	}
+	makeKey := func(notice *ledgerpb.TaskNotice) [3]uint64 {
+		return [3]uint64{notice.Sequence, notice.TaskId, notice.RequestDigest}
+	}
+	isKept := make(map[[3]uint64]bool, len(h.notices))
+	for _, notice := range h.notices {
+		isKept[makeKey(notice)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(update.Notices), func(notice *ledgerpb.TaskNotice) bool { return isKept[makeKey(notice)] })
 }
 
 // RecordShardCellCount notes the number of cells that the present session's leader has told last, and first at ledgerTime.
