@@ -199,6 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
 | A change of leader lost notices | [bug-election-loses-notices](bug-election-loses-notices.md) |
+| Repeated notices evicted earlier ones | [bug-election-repeats-notices](bug-election-repeats-notices.md) |
 | Each election postponed the withdrawal of a missed rise | [bug-elections-postpone-limits](bug-elections-postpone-limits.md) |
 | An empty filter cancelled every task | [bug-empty-filter](bug-empty-filter.md) |
 | An ended job kept its memory from a critical booking | [bug-ended-job-holds-memory](bug-ended-job-holds-memory.md) |
@@ -356,6 +357,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
+| A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |

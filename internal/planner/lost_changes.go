@@ -57,6 +57,9 @@ func (p *Planner) recordNotices(now int64, notices []*ledgerpb.TaskNotice) (awai
 	return awaitsUpgrade, nil
 }
 
+// AwaitsNotices reports whether a cell without an inventory may have a notice of task.
+func (p *Planner) AwaitsNotices(task *ledgerpb.Task) bool { return p.replicas.AwaitsNotices(task) }
+
 // findLostExtension returns the recorded updates of task without those that shorten its time, which a later inventory may replace.
 func (p *Planner) findLostExtension(task *ledgerpb.Task) *ledgerpb.Amendment {
 	extension := ledger.MergeAmendments(nil, p.replicas.MergeNotices(task).Amendment)

@@ -36,6 +36,8 @@ type Decider interface {
 	ReviewBlockedTask(now int64, task *ledgerpb.Task)
 	// ExpediteTask commits another Task.NeededBy for a task that is not blocked.
 	ExpediteTask(now int64, task *ledgerpb.Task, neededBy int64)
+	// AwaitsNotices reports whether a restore may yet repeat a cancellation or an update of task.
+	AwaitsNotices(task *ledgerpb.Task) bool
 }
 
 // Graph holds the edges of one shard.
@@ -51,6 +53,8 @@ type Graph struct {
 	reviews, expedites, markers btree.Set[uint64]
 	// relaxations has the producers whose latest finish may have become later.
 	relaxations btree.Set[uint64]
+	// postponedTask is one of the consumers whose review awaits notices, or nil. The last inventory ends the wait of all of them.
+	postponedTask *ledgerpb.Task
 }
 
 type consumer struct {
@@ -99,7 +103,9 @@ func (g *Graph) Observe(change *ledger.Change) {
 			id, _ := strconv.ParseUint(suffix, 10, 64)
 			g.observeMarker(id)
 		}
-		if setting.Old.GetKey() == ledger.ReconcilingKey {
+		if setting.Old.GetKey() == ledger.ReconcilingKey ||
+			setting.New.GetKey() == ledger.RestoreReportKey && g.postponedTask != nil && !g.decider.AwaitsNotices(g.postponedTask) {
+			g.postponedTask = nil
 			for id := range g.consumers {
 				g.reviews.Insert(id)
 			}
@@ -258,6 +264,10 @@ func (g *Graph) Tick(now int64) {
 }
 
 func (g *Graph) reviewConsumer(now int64, task *ledgerpb.Task) {
+	if g.decider.AwaitsNotices(task) {
+		g.postponedTask = task
+		return
+	}
 	isReady := g.consumers[task.Id].unfinishedCount == 0 && !lifecycle.IsAwaitingApproval(task)
 	if !g.state.MayAdoptData(task) && (isReady || g.FindFailedProducer(task) != "") {
 		g.decider.ReviewBlockedTask(now, task)
