@@ -1624,8 +1624,10 @@ type StoredVersion struct {
 	LastProducerId uint64 `protobuf:"varint,6,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
 	// Only in TaskNotice.requeue: the highest id of a dependency that was unfinished, or 0.
 	LastBlockerId uint64 `protobuf:"varint,7,opt,name=last_blocker_id,json=lastBlockerId,proto3" json:"last_blocker_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in TaskNotice.requeue: the lowest ids of the unfinished dependencies, in ascending order, up to ledger.MaxNoticeBlockers.
+	FirstBlockerIds []uint64 `protobuf:"varint,12,rep,packed,name=first_blocker_ids,json=firstBlockerIds,proto3" json:"first_blocker_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
@@ -1705,6 +1707,13 @@ func (x *StoredVersion) GetLastBlockerId() uint64 {
 		return x.LastBlockerId
 	}
 	return 0
+}
+
+func (x *StoredVersion) GetFirstBlockerIds() []uint64 {
+	if x != nil {
+		return x.FirstBlockerIds
+	}
+	return nil
 }
 
 // StoredExit has the fields of an ExitReport that are stored with its result.
@@ -2014,7 +2023,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0ffinal_amendment\x18\n" +
 	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\"A\n" +
 	"\vTaskNotices\x122\n" +
-	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\x9d\x02\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xc9\x02\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -2025,7 +2034,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12,\n" +
 	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12(\n" +
 	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
-	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\"`\n" +
+	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\x12*\n" +
+	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\"`\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
