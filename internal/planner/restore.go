@@ -18,7 +18,7 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	hasDeferredRequeue := p.hasDeferredRequeue
 	p.hasDeferredRequeue = false
 	cell := p.fleet.cells.Get(cellName)
-	if cell == nil || !p.state.IsReconciling() {
+	if cell == nil || !p.state.IsReconciling() || p.replicas.HasProvisionalInventory(cell.Record) {
 		return &ledgerpb.Result{}
 	}
 	p.repeatLostPublication(now, cell.Record, inventory.PreviousRecord)

@@ -47,12 +47,15 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	transaction := m.committer.NewTransaction(now)
-	if inventory.IsLast && !slices.Contains(fetchingCells, cellName) {
+	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
+	isComplete := inventory.IsLast && !slices.Contains(fetchingCells, cellName)
+	if m.isInventoryProvisional(cellName, inventory) {
+		addProvisionalSetting(transaction, cell.Record, isComplete)
+	} else if isComplete {
 		record := lifecycle.CopyCell(cell.Record)
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
 		transaction.Cells = []*ledgerpb.Cell{record}
 	}
-	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
@@ -68,7 +71,7 @@ func (m *Manager) DeferInventory(now int64, cellName string, inventory *ledgerpb
 // isInventoryDeferred reports whether the cell of setting, which has deferredCellPrefix, has had no chance to repeat its inventory, or is about to.
 func (m *Manager) isInventoryDeferred(setting *ledgerpb.Setting) bool {
 	cell := m.state.Cell(strings.TrimPrefix(setting.Key, deferredCellPrefix))
-	return cell != nil && cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE &&
+	return cell != nil && cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE && !m.HasProvisionalInventory(cell.Record) &&
 		(!m.IsUpgraded() || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED)
 }
 
@@ -258,7 +261,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, previousCellCountKey, copyingResultsKey, backupSequenceKey),
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, backupSequenceKey),
 		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
 	resumeExpiry(m.state, transaction, report.RestoreTime.AsTime().UnixMilli())
 	for cell := range m.state.Cells("") {
@@ -300,7 +303,7 @@ func (m *Manager) countCellsWithoutInventory(exceptCell string) uint64 {
 	}
 	for cell := range m.state.Cells("") {
 		delete(awaited, cell.Record.Platform)
-		if cell.Record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && cell.Record.Name != exceptCell {
+		if cell.Record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && cell.Record.Name != exceptCell && !m.HasProvisionalInventory(cell.Record) {
 			count++
 		}
 	}

@@ -33,6 +33,7 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 		for _, target := range targets {
 			record := lifecycle.CopyCell(m.state.Cell(target.Cell).Record)
 			record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+			transaction.Settings = append(transaction.Settings, m.listProvisionalDeletions(target.Cell)...)
 			m.DesignateReplica(object, record).FetchingResult = result.Checkpoint.Content
 			transaction.Cells, fetchingCells = append(transaction.Cells, record), append(fetchingCells, target.Cell)
 		}
