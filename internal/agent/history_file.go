@@ -46,7 +46,9 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 		c.core.RecordShardCellCount(c.session.shardCellCount.Load(), c.session.cellCountTime.Load())
 		report := &ledgerpb.Report{Cell: c.name, Kind: &ledgerpb.Report_Inventory{Inventory: c.core.ExportHistory()}}
 		c.mutex.Unlock()
-		if _, err := protodelim.MarshalTo(&content, &agentpb.SessionRequest{Shard: c.session.shard, Reports: []*agentpb.NumberedReport{{Report: report}}}); err != nil {
+		if _, err := protodelim.MarshalTo(&content, &agentpb.SessionRequest{
+			Shard: c.session.shard, RegisteredAt: c.session.registeredAt.Load(), Reports: []*agentpb.NumberedReport{{Report: report}},
+		}); err != nil {
 			return err
 		}
 	}
@@ -62,7 +64,7 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 }
 
 // readHistory calls visit for each of the agent's cells in the file of saveHistory, if there is one.
-func (a *agent) readHistory(visit func(c *cell, shard uint32, history *ledgerpb.InventoryReport)) error {
+func (a *agent) readHistory(visit func(c *cell, entry *agentpb.SessionRequest, history *ledgerpb.InventoryReport)) error {
 	path := filepath.Join(a.DataDirectory, historyFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -80,25 +82,28 @@ func (a *agent) readHistory(visit func(c *cell, shard uint32, history *ledgerpb.
 		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, entry)
 		for _, numbered := range entry.Reports {
 			if c := a.cellsByName[numbered.Report.GetCell()]; err == nil && c != nil {
-				visit(c, entry.Shard, numbered.Report.GetInventory())
+				visit(c, entry, numbered.Report.GetInventory())
 			}
 		}
 	}
 	return err
 }
 
-// readPreviousShards returns, by platform, the shards that the previous process has saved.
-func (a *agent) readPreviousShards() map[string]uint32 {
-	shards := map[string]uint32{}
-	_ = a.readHistory(func(c *cell, shard uint32, _ *ledgerpb.InventoryReport) { shards[c.platform] = shard }) // loadHistory returns the same error.
-	return shards
+// readPreviousShards returns, by platform, the shards and the registration times that the previous process has saved.
+func (a *agent) readPreviousShards() (shards map[string]uint32, registrationTimes map[string]int64) {
+	shards, registrationTimes = map[string]uint32{}, map[string]int64{}
+	_ = a.readHistory(func(c *cell, entry *agentpb.SessionRequest, _ *ledgerpb.InventoryReport) { // loadHistory returns the same error.
+		shards[c.platform], registrationTimes[c.platform] = entry.Shard, max(registrationTimes[c.platform], entry.RegisteredAt)
+	})
+	return shards, registrationTimes
 }
 
 // loadHistory gives each cell its saved history. The cells have their sessions, which do not run yet.
 func (a *agent) loadHistory() error {
-	return a.readHistory(func(c *cell, shard uint32, history *ledgerpb.InventoryReport) {
+	return a.readHistory(func(c *cell, entry *agentpb.SessionRequest, history *ledgerpb.InventoryReport) {
 		// Another shard issues the same task ids.
-		if c.session.shard == shard {
+		if c.session.shard == entry.Shard {
+			c.session.registeredAt.Store(max(c.session.registeredAt.Load(), entry.RegisteredAt))
 			c.mutex.Lock()
 			c.core.ImportHistory(history)
 			c.mutex.Unlock()

@@ -24,13 +24,14 @@ func TestHistoryOutlastsARestart(t *testing.T) {
 	}
 	first, second, reassigned := newProcess(1), newProcess(1), newProcess(0)
 	first.cells[0].core.ImportHistory(expected)
+	first.cells[0].session.registeredAt.Store(7)
 
 	require.NoError(t, first.saveHistory(new([32]byte)))
 	require.NoError(t, second.loadHistory())
 	require.NoError(t, reassigned.loadHistory())
 
-	if shards := reassigned.readPreviousShards(); shards["p0"] != 1 {
-		t.Errorf("previous shards = %v, expected 1 for p0", shards)
+	if shards, times := reassigned.readPreviousShards(); shards["p0"] != 1 || times["p0"] != 7 {
+		t.Errorf("previous shards = %v at %v, expected 1 at 7 for p0", shards, times)
 	}
 	if actual := reassigned.cells[0].core.ExportHistory(); proto.Size(actual) > 0 {
 		t.Errorf("history in another shard = %v, expected none", actual)

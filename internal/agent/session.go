@@ -57,6 +57,8 @@ type session struct {
 	shardCellCount atomic.Uint32
 	// cellCountTime is the ledger time of the first response with that count.
 	cellCountTime atomic.Int64
+	// registeredAt is the ledger time of the last full schedule.
+	registeredAt atomic.Int64
 
 	mutex   sync.Mutex
 	reports []*agentpb.NumberedReport
@@ -82,10 +84,11 @@ func (a *agent) startSessions() {
 	slices.Sort(platforms)
 	platforms = slices.Compact(platforms)
 	var shards []uint32
-	previousShards := a.readPreviousShards()
+	request := &agentpb.LocatePlatformsRequest{Platforms: platforms}
+	request.PreviousShards, request.RegistrationTimes = a.readPreviousShards()
 	for failureCount, firstIndex := 0, rand.N(1<<16); shards == nil; failureCount++ {
 		var err error
-		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), platforms, previousShards); err != nil {
+		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), request); err != nil {
 			a.logConnectionFailure(failureCount, "locate platforms", err)
 			if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 				return
@@ -114,7 +117,7 @@ func (a *agent) startSessions() {
 	}
 }
 
-func (a *agent) locatePlatforms(address string, platforms []string, previousShards map[string]uint32) ([]uint32, error) {
+func (a *agent) locatePlatforms(address string, request *agentpb.LocatePlatformsRequest) ([]uint32, error) {
 	connection, err := a.dialServer(address)
 	if err != nil {
 		return nil, err
@@ -122,9 +125,9 @@ func (a *agent) locatePlatforms(address string, platforms []string, previousShar
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
 	defer cancel()
-	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, &agentpb.LocatePlatformsRequest{Platforms: platforms, PreviousShards: previousShards})
-	if err == nil && len(response.Shards) != len(platforms) {
-		return nil, fmt.Errorf("server %s returned %d shards for %d platforms", address, len(response.Shards), len(platforms))
+	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, request)
+	if err == nil && len(response.Shards) != len(request.Platforms) {
+		return nil, fmt.Errorf("server %s returned %d shards for %d platforms", address, len(response.Shards), len(request.Platforms))
 	}
 	return response.GetShards(), err
 }
@@ -231,7 +234,9 @@ func (s *session) runStream(address string) (redirect string, err error) {
 
 // sendRequests runs until the stream fails, which its receiver also observes.
 func (s *session) sendRequests(ctx context.Context, stream messageStream) {
-	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true, JoinsTasks: true, UnreachableAddress: s.reconnector.unreachableLeader}
+	request := &agentpb.SessionRequest{
+		Shard: s.shard, RegisteredAt: s.registeredAt.Load(), CachesSpecs: true, JoinsTasks: true, UnreachableAddress: s.reconnector.unreachableLeader,
+	}
 	for {
 		s.fillRequest(request)
 		if stream.SendMsg(request) != nil {
@@ -298,6 +303,7 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
 			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
 			if update.Full {
+				s.registeredAt.Store(response.LedgerTime)
 				a.sensor.setDisplaced(c, false)
 				// The restored servers may lack revocations that this node knows.
 				if update.Record.GetReconciliation() == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE {

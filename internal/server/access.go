@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/router"
 )
 
 // roleSet is a set of kinds of caller.
@@ -217,7 +218,7 @@ func (c *caller) resolveTaskKey(namedTenant, requestID string) (*ledgerpb.TaskKe
 }
 
 // authorizeAgent lets an agent act only for the cells in its certificate.
-func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, previousShard *uint32) (uint32, error) {
+func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, previousShard *router.PreviousShard) (uint32, error) {
 	if node := getCaller(ctx).node; cell != "" && !node.HasCell(cell) {
 		return 0, status.Errorf(codes.PermissionDenied, "the certificate of %s does not name the cell %.70q", node, cell)
 	}
@@ -229,6 +230,10 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, prev
 	}
 	if previousShard != nil {
 		if err := s.platforms.restorePlatform(ctx, platform, *previousShard); err != nil {
+			return 0, err
+		}
+	} else if _, isKnown := s.loadView().Platforms[platform]; !isKnown {
+		if err := s.platforms.checkPlatformIsNew(ctx, platform); err != nil {
 			return 0, err
 		}
 	}

@@ -7,18 +7,22 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
-// restoreWithoutPlatform returns a restored cluster whose lost history had p4 on shard 1.
+// restoreWithoutPlatform returns a restored cluster whose lost history had added p4 to shard 1, and moved p2 there.
 func restoreWithoutPlatform(t *testing.T) *testCluster {
 	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}})
 	file := c.createBackup()
 	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p4", Shard: new(uint32(1))}))
+	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p2"}))
+	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
 	c.destroyServer("s0")
 	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
 	c.restoreServers(file, nil, "s0")
@@ -45,15 +49,70 @@ func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	}
 }
 
-func TestPlatformReturnsToItsShardIfItsAgentNamesNone(t *testing.T) {
+// locateRegisteredPlatform returns the shard that an agent gets whose platform last registered with previousShard at registeredAt.
+func (c *testCluster) locateRegisteredPlatform(platform string, previousShard uint32, registeredAt int64) uint32 {
+	return require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(c.t.Context(), &agentpb.LocatePlatformsRequest{
+		Platforms: []string{platform}, PreviousShards: map[string]uint32{platform: previousShard}, RegistrationTimes: map[string]int64{platform: registeredAt},
+	})).Shards[0]
+}
+
+// readLostPeriod returns the backup's and the restore's time in shard 1.
+func (c *testCluster) readLostPeriod() (backupTime, restoreTime int64) {
+	report := &umbrav1.RestoreReport{}
+	require.NoError(c.t, proto.Unmarshal(require.Value(c.nodes["s0"].server.shards.ReadSetting(c.t.Context(), 1, ledger.RestoreReportKey)).Value, report))
+	return report.BackupTime.AsTime().UnixMilli(), report.RestoreTime.AsTime().UnixMilli()
+}
+
+func TestAgentThatNamesNoShardWaitsForAnotherDuringARestore(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	agent, request := agentpb.NewAgentServiceClient(c.newCaller("agent").connection), &agentpb.LocatePlatformsRequest{Platforms: []string{"p4"}}
+
+	_, err := agent.LocatePlatforms(t.Context(), request)
+	requireCode(t, codes.Unavailable, err)
+	c.locateRegisteredPlatform("p4", 1, 0)
+
+	if shard := require.Value(agent.LocatePlatforms(t.Context(), request)).Shards[0]; shard != 1 {
+		t.Errorf("platform p4 is on shard %d, expected 1", shard)
+	}
+}
+
+func TestPlatformThatMovedAfterTheBackupReturnsToItsShard(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	backupTime, restoreTime := c.readLostPeriod()
+
+	for _, registeredAt := range []int64{0, backupTime, restoreTime} {
+		if shard := c.locateRegisteredPlatform("p2", 1, registeredAt); shard != 0 {
+			t.Errorf("a registration at %d, outside (%d, %d), has moved p2 to shard %d", registeredAt, backupTime, restoreTime, shard)
+		}
+	}
+	if shard := c.locateRegisteredPlatform("p2", 1, backupTime+1); shard != 1 {
+		t.Errorf("platform p2 is on shard %d, expected 1", shard)
+	}
+}
+
+func TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	backupTime, _ := c.readLostPeriod()
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(t.Context(), &umbrav1.FinishRestoreRequest{Force: true}))
+	c.publishCells("p4")
+
+	if shard := c.locateRegisteredPlatform("p4", 1, backupTime+1); shard != 1 {
+		t.Errorf("platform p4 is on shard %d, expected 1", shard)
+	}
+}
+
+func TestMovedPlatformReturnsToItsShardIfItsAgentNamesNone(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
 
-	require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p4"}}))
+	response := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p2"}}))
 
 	var violation error
-	if shard := c.nodes["s0"].server.loadView().Platforms["p4"]; shard != 1 {
-		violation = fmt.Errorf("platform p4 is on shard %d, expected 1", shard)
+	if shard := response.Shards[0]; shard != 1 {
+		violation = fmt.Errorf("platform p2 is on shard %d, expected 1", shard)
 	}
-	require.ExpectedFailure(t, "restore-reassigns-new-platform", violation)
+	require.ExpectedFailure(t, "restore-reverts-platform-move", violation)
 }

@@ -29,8 +29,10 @@ type LocatePlatformsRequest struct {
 	Platforms []string               `protobuf:"bytes,1,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	// By platform, the shards of the agent's previous process. A restored directory may lack the platform.
 	PreviousShards map[string]uint32 `protobuf:"bytes,2,rep,name=previous_shards,json=previousShards,proto3" json:"previous_shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By platform, the SessionRequest.registered_at in that shard.
+	RegistrationTimes map[string]int64 `protobuf:"bytes,3,rep,name=registration_times,json=registrationTimes,proto3" json:"registration_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LocatePlatformsRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *LocatePlatformsRequest) GetPlatforms() []string {
 func (x *LocatePlatformsRequest) GetPreviousShards() map[string]uint32 {
 	if x != nil {
 		return x.PreviousShards
+	}
+	return nil
+}
+
+func (x *LocatePlatformsRequest) GetRegistrationTimes() map[string]int64 {
+	if x != nil {
+		return x.RegistrationTimes
 	}
 	return nil
 }
@@ -137,8 +146,10 @@ type SessionRequest struct {
 	JoinsTasks bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
 	// The address of a server that the agent cannot reach. Instead of a redirect to it, the server relays the session. Read from the first request only.
 	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The ledger time of the last full schedule from this shard, or 0. Read from the first request only.
+	RegisteredAt  int64 `protobuf:"varint,80,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -211,6 +222,13 @@ func (x *SessionRequest) GetUnreachableAddress() string {
 		return x.UnreachableAddress
 	}
 	return ""
+}
+
+func (x *SessionRequest) GetRegisteredAt() int64 {
+	if x != nil {
+		return x.RegisteredAt
+	}
+	return 0
 }
 
 type NumberedReport struct {
@@ -815,15 +833,19 @@ var File_agent_agentpb_agent_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19agent/agentpb/agent.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xdb\x01\n" +
+	"\x19agent/agentpb/agent.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\x8c\x03\n" +
 	"\x16LocatePlatformsRequest\x12\x1c\n" +
 	"\tplatforms\x18\x01 \x03(\tR\tplatforms\x12`\n" +
-	"\x0fprevious_shards\x18\x02 \x03(\v27.umbra.agent.LocatePlatformsRequest.PreviousShardsEntryR\x0epreviousShards\x1aA\n" +
+	"\x0fprevious_shards\x18\x02 \x03(\v27.umbra.agent.LocatePlatformsRequest.PreviousShardsEntryR\x0epreviousShards\x12i\n" +
+	"\x12registration_times\x18\x03 \x03(\v2:.umbra.agent.LocatePlatformsRequest.RegistrationTimesEntryR\x11registrationTimes\x1aA\n" +
 	"\x13PreviousShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"1\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
+	"\x16RegistrationTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x94\x02\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xb9\x02\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
@@ -832,7 +854,8 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	" \x01(\bR\vcachesSpecs\x12\x1f\n" +
 	"\vjoins_tasks\x18\x1e \x01(\bR\n" +
 	"joinsTasks\x12/\n" +
-	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\"V\n" +
+	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\x12#\n" +
+	"\rregistered_at\x18P \x01(\x03R\fregisteredAt\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xd8\x02\n" +
@@ -893,7 +916,7 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
@@ -908,40 +931,42 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*ResolveCellRequest)(nil),      // 10: umbra.agent.ResolveCellRequest
 	(*ResolveCellResponse)(nil),     // 11: umbra.agent.ResolveCellResponse
 	nil,                             // 12: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	(*ledgerpb.Registration)(nil),   // 13: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 14: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 15: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 16: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 17: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 18: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 19: umbra.ledger.Refusal
+	nil,                             // 13: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	(*ledgerpb.Registration)(nil),   // 14: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 15: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 16: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 17: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 18: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 19: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 20: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
 	12, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	13, // 1: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
-	3,  // 2: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
-	14, // 3: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
-	5,  // 4: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	7,  // 5: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	9,  // 6: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	8,  // 7: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	15, // 8: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	16, // 9: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	17, // 10: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	6,  // 11: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	18, // 12: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	19, // 13: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 14: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 15: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	10, // 16: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 17: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	4,  // 18: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	11, // 19: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	14, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	3,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
+	15, // 4: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	5,  // 5: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
+	7,  // 6: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	9,  // 7: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	8,  // 8: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	16, // 9: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	17, // 10: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	18, // 11: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	6,  // 12: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	19, // 13: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	20, // 14: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 15: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 16: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	10, // 17: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 18: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	4,  // 19: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	11, // 20: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -955,7 +980,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

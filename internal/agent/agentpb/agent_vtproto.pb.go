@@ -50,6 +50,13 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegisteredAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredAt))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.UnreachableAddress) > 0 {
 		i -= len(m.UnreachableAddress)
 		copy(dAtA[i:], m.UnreachableAddress)
@@ -724,6 +731,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RegisteredAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegisteredAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1143,6 +1153,25 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredAt", wireType)
+			}
+			m.RegisteredAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegisteredAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,12 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 // WasRestored reports whether d descends from a result of EditForRestore.
 func (d Directory) WasRestored() bool { return d.Revision >= restoreRevisionGap }
 
+// MayLackChangesAt reports whether d was restored from a backup alone after changeTime, to the second.
+func (d Directory) MayLackChangesAt(changeTime time.Time) bool {
+	restoreTime, wasRestoredAlone := d.RevokedNodes[minTokenIssueTimeKey]
+	return wasRestoredAlone && changeTime.Unix() <= int64(restoreTime)
+}
+
 // RaiseGenerations makes the new certificates of d, which is being edited for a restore, outlast every revocation before now.
 func (d Directory) RaiseGenerations(now time.Time) {
 	d.RevokedNodes[minGenerationKey] = max(d.RevokedNodes[minGenerationKey], uint64(now.UnixMicro()))

@@ -28,6 +28,13 @@ type agentService struct {
 	router *Router
 }
 
+// PreviousShard is the shard of a platform as one of its agents knows it.
+type PreviousShard struct {
+	ID uint32
+	// RegisteredAt is the ledger time at which that shard last accepted the agent, or 0 if it is unknown.
+	RegisteredAt int64
+}
+
 // RegisterAgentService registers agentpb.AgentService. The caller restricts it to agents.
 func (r *Router) RegisterAgentService(registrar grpc.ServiceRegistrar) {
 	agentpb.RegisterAgentServiceServer(registrar, &agentService{router: r})
@@ -36,9 +43,9 @@ func (r *Router) RegisterAgentService(registrar grpc.ServiceRegistrar) {
 func (s *agentService) LocatePlatforms(ctx context.Context, request *agentpb.LocatePlatformsRequest) (*agentpb.LocatePlatformsResponse, error) {
 	response := &agentpb.LocatePlatformsResponse{}
 	for _, platform := range request.Platforms {
-		var previousShard *uint32
+		var previousShard *PreviousShard
 		if shardID, isKnown := request.PreviousShards[platform]; isKnown {
-			previousShard = &shardID
+			previousShard = &PreviousShard{ID: shardID, RegisteredAt: request.RegistrationTimes[platform]}
 		}
 		shardID, err := s.router.config.AuthorizeAgent(ctx, "", platform, previousShard)
 		if err != nil {
@@ -75,7 +82,7 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 	if err != nil {
 		return err
 	}
-	shardID := first.Shard
+	shardID, registeredAt := first.Shard, first.RegisteredAt
 	if err := s.checkShard(shardID); err != nil {
 		return err
 	}
@@ -92,7 +99,7 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 			schedules.specs = &agentpb.SpecCache{}
 		}
 		err := replica.ServeSession(schedules, first, func(registration *ledgerpb.Registration) error {
-			return s.authorizeRegistration(stream.Context(), shardID, registration)
+			return s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt}, registration)
 		})
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -114,16 +121,16 @@ func (s *agentService) waitForElection(ctx context.Context, replica *shard.Repli
 	}
 }
 
-func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32, registration *ledgerpb.Registration) error {
+func (s *agentService) authorizeRegistration(ctx context.Context, sessionShard *PreviousShard, registration *ledgerpb.Registration) error {
 	if registration.Cell == "" || registration.Platform == "" || registration.Agent == nil {
 		return errors.New("a registration requires cell, platform and agent")
 	}
-	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform, &shardID)
+	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform, sessionShard)
 	if err != nil {
 		return errors.New(status.Convert(err).Message())
 	}
-	if owner != shardID {
-		return fmt.Errorf("platform=%q belongs to shard %d, not %d", registration.Platform, owner, shardID)
+	if owner != sessionShard.ID {
+		return fmt.Errorf("platform=%q belongs to shard %d, not %d", registration.Platform, owner, sessionShard.ID)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ type Config struct {
 	// returns the shard that owns the platform. For LocatePlatforms, cell is
 	// empty and any agent passes. Its error is a gRPC status.
 	// previousShard is the platform's shard as the agent knows it, or nil.
-	AuthorizeAgent func(ctx context.Context, cell, platform string, previousShard *uint32) (shardID uint32, err error)
+	AuthorizeAgent func(ctx context.Context, cell, platform string, previousShard *PreviousShard) (shardID uint32, err error)
 	// DelegateAgent returns the context of a call to another server on behalf of the peer of ctx. Without it, no session is relayed.
 	DelegateAgent func(ctx context.Context) context.Context
 	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.
