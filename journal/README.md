@@ -357,6 +357,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
+| A restore returned a moved platform to its former shard | [bug-restore-reverts-platform-move](bug-restore-reverts-platform-move.md) |
+| An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |
 | A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |

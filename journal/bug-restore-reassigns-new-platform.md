@@ -10,7 +10,11 @@ its copies, while shard 1 waited for its inventories.
 **Fix.** An agent names its shard: that of its session or, after a restart, that in `history-v1`. An unknown platform gets that shard if the shard is reconciling.
 A publisher knows no shard, so its publication for an unknown platform is refused while one of several shards is reconciling.
 
-**Cost.** During a restore, a new platform gets telemetry only once its agent has connected. In a cluster that was ever restored, a platform's first
-contact reads one setting from the shards. An agent that restarts without the file, as one of an earlier release does, names no shard.
+A second test of restore found two remainders. An agent without the file that connected first still got any shard; it is now refused like a publisher.
+Agents that returned after `finish --force` stayed refused, because telemetry had assigned the platform; they now [move it back](bug-restore-reverts-platform-move.md).
 
-**Tests.** `TestPlatformThatJoinedAfterTheBackupReturnsToItsShard` and `TestHistoryOutlastsARestart`.
+**Cost.** During a restore, a new platform gets telemetry only once its agent has connected. In a cluster that was ever restored, a platform's first
+contact reads one setting from the shards. An agent that restarts without the file, as one of an earlier release does, names no shard, and waits for another agent, `add-platform` or `finish`.
+
+**Tests.** `TestPlatformThatJoinedAfterTheBackupReturnsToItsShard`, `TestAgentThatNamesNoShardWaitsForAnotherDuringARestore`,
+`TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore` and `TestHistoryOutlastsARestart`.
