@@ -99,6 +99,10 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 	if command.ReclaimTo != nil {
 		p.reclaimQuota(now, share.Tenant, command.ReclaimTo, command.ReclaimSlack)
 	}
+	if command.SaveTo != nil {
+		victims, cause := p.selectQuotaVictims(share.Tenant, command.SaveTo)
+		p.startQuotaSaves(now, p.planQuotaYield(now, victims, command.ReclaimSlack, cause))
+	}
 	for _, w := range p.listCriticalQuotaWaiters(now, p.getTenant(share.Tenant)) {
 		if command.ReclaimTo != nil {
 			// The unused quota of all shards is too little.
@@ -111,13 +115,17 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 
 // reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within the power and the work of limits.
 func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota, slack int64) {
+	victims, cause := p.selectQuotaVictims(name, limits)
+	p.takeQuota(now, victims, slack, cause)
+}
+
+// selectQuotaVictims returns the tasks without which the tenant is within the power and the work of limits.
+func (p *Planner) selectQuotaVictims(name string, limits *ledgerpb.Quota) (victims []*ledgerpb.Task, cause lifecycle.Cause) {
 	owner := p.getTenant(name)
 	if owner.quotaHolders == nil {
-		return
+		return nil, cause
 	}
 	total, power, work := p.getTotalQuota(name), owner.reserved.Power, owner.reservedWork
-	var victims []*ledgerpb.Task
-	var cause lifecycle.Cause
 	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
 		const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 		switch {
@@ -132,5 +140,5 @@ func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota, s
 		power, work = power-holder.power, work-holder.work
 		return len(victims) < maxQuotaVictims
 	})
-	p.takeQuota(now, victims, slack, cause)
+	return victims, cause
 }

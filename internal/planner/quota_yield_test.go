@@ -126,3 +126,12 @@ func TestExtensionWithoutEnergyQuotaStopsAJobThatForbidsSuspension(t *testing.T)
 		})
 	}
 }
+
+func TestSaveToBeginsASaveAndDropsNoJob(t *testing.T) {
+	s := newShardWithQuotaHolder(t)
+	for _, slack := range []int64{0, hour} {
+		s.execute(&pb.Command{SaveTo: newPowerShare(500), ReclaimSlack: slack, Kind: &pb.Command_SetQuota{SetQuota: newPowerShare(500)}})
+		s.expectStatus("job", pb.Status_STATUS_STARTED)
+	}
+	s.expectSave("job")
+}

@@ -148,6 +148,8 @@ type Command struct {
 	ReclaimTo *Quota `protobuf:"bytes,120,opt,name=reclaim_to,json=reclaimTo,proto3" json:"reclaim_to,omitempty"`
 	// The slack of the tasks that need reclaim_to, in milliseconds. While it suffices, jobs only begin to save their state, and the sender repeats the command.
 	ReclaimSlack int64 `protobuf:"varint,121,opt,name=reclaim_slack,json=reclaimSlack,proto3" json:"reclaim_slack,omitempty"`
+	// Like reclaim_to, but it only begins the saves, and takes no quota.
+	SaveTo *Quota `protobuf:"bytes,122,opt,name=save_to,json=saveTo,proto3" json:"save_to,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -239,6 +241,13 @@ func (x *Command) GetReclaimSlack() int64 {
 		return x.ReclaimSlack
 	}
 	return 0
+}
+
+func (x *Command) GetSaveTo() *Quota {
+	if x != nil {
+		return x.SaveTo
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1862,14 +1871,15 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\x97\v\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xc5\v\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
 	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x122\n" +
 	"\n" +
 	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x12#\n" +
-	"\rreclaim_slack\x18y \x01(\x03R\freclaimSlack\x125\n" +
+	"\rreclaim_slack\x18y \x01(\x03R\freclaimSlack\x12,\n" +
+	"\asave_to\x18z \x01(\v2\x13.umbra.ledger.QuotaR\x06saveTo\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -2075,50 +2085,51 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	20, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
 	21, // 2: umbra.ledger.Command.reclaim_to:type_name -> umbra.ledger.Quota
-	4,  // 3: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
-	4,  // 4: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
-	3,  // 5: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
-	3,  // 6: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
-	7,  // 7: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
-	8,  // 8: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
-	10, // 9: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	22, // 10: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	21, // 11: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	13, // 12: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	23, // 13: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	24, // 14: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	14, // 15: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	12, // 16: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
-	0,  // 17: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	5,  // 18: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
-	6,  // 19: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
-	6,  // 20: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
-	11, // 21: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	25, // 22: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	26, // 23: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
-	27, // 24: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
-	3,  // 25: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	28, // 26: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
-	3,  // 27: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	9,  // 28: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	29, // 29: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	30, // 30: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	31, // 31: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	32, // 32: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	16, // 33: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	17, // 34: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	15, // 35: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	33, // 36: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	34, // 37: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	35, // 38: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
-	0,  // 39: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	36, // 40: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	37, // 41: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 3: umbra.ledger.Command.save_to:type_name -> umbra.ledger.Quota
+	4,  // 4: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
+	4,  // 5: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
+	3,  // 6: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
+	3,  // 7: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
+	7,  // 8: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
+	8,  // 9: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
+	10, // 10: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
+	22, // 11: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	21, // 12: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	13, // 13: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	23, // 14: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	24, // 15: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	14, // 16: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	12, // 17: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	0,  // 18: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
+	5,  // 19: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
+	6,  // 20: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
+	6,  // 21: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
+	11, // 22: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
+	25, // 23: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	26, // 24: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	27, // 25: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	3,  // 26: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
+	28, // 27: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	3,  // 28: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 29: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	29, // 30: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	30, // 31: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	31, // 32: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	32, // 33: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 34: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 35: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 36: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	33, // 37: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	34, // 38: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	35, // 39: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
+	0,  // 40: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	36, // 41: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	37, // 42: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }

@@ -17,6 +17,7 @@ func listClaimedDimensions(quota *ledgerpb.Quota) [2]*int64 {
 // grantCriticalClaims returns a copy of accounts that holds each claim that fits in total beside what cannot be reclaimed. It lowers
 // the held amounts to total, first by the holders that yield first and then on the shards with a claim, and reports for each shard whether its tasks must yield.
 func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account, mustYield []bool) {
+	originals := accounts
 	accounts = slices.Clone(accounts)
 	limits, mustYield := listClaimedDimensions(total), make([]bool, len(accounts))
 	var held, reclaimable [2]int64
@@ -64,6 +65,7 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 	if len(claimants) == 0 {
 		return accounts, mustYield
 	}
+	excesses := make([][2]int64, len(accounts))
 	for _, isFirstPass := range []bool{true, false} {
 		for _, shard := range slices.Concat(claimants, others) {
 			firstYield := sumFirstYield(accounts[shard].holders)
@@ -76,6 +78,7 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 				}
 				if excess := min(held[index]-*limit, available); *limit != 0 && excess > 0 {
 					*listClaimedDimensions(accounts[shard].Held)[index] -= excess
+					excesses[shard][index] += excess
 					held[index], mustYield[shard] = held[index]-excess, true
 				}
 			}
@@ -83,9 +86,29 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 	}
 	if len(claimants) == 1 && slices.ContainsFunc(others, func(shard int) bool { return mustYield[shard] }) {
 		// Tasks yield whole, so the other shards may free enough to spare those of this one.
-		mustYield[claimants[0]] = false
+		claimant := claimants[0]
+		mustYield[claimant] = false
+		remaining := excesses[claimant]
+		for _, shard := range others {
+			surplus := computeYieldSurplus(accounts[shard].holders, excesses[shard])
+			remaining = [2]int64{max(0, remaining[0]-surplus[0]), max(0, remaining[1]-surplus[1])}
+		}
+		if used := originals[claimant].Held; remaining != [2]int64{} {
+			accounts[claimant].saveTo = &ledgerpb.Quota{RunningPower: used.RunningPower - remaining[0], ReservedWork: used.ReservedWork - remaining[1]}
+		}
 	}
 	return accounts, mustYield
+}
+
+// computeYieldSurplus returns the power and the work beyond excess that holders free when they yield in order.
+func computeYieldSurplus(holders []*ledgerpb.QuotaUse, excess [2]int64) [2]int64 {
+	for _, holder := range holders {
+		if excess[0] <= 0 && excess[1] <= 0 {
+			break
+		}
+		excess = [2]int64{excess[0] - holder.Power, excess[1] - holder.Work}
+	}
+	return [2]int64{max(0, -excess[0]), max(0, -excess[1])}
 }
 
 // sumFirstYield returns the quota of the holders up to the last that yields first. A shard takes its victims in the order of holders.

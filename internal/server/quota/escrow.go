@@ -74,6 +74,8 @@ type Account struct {
 	hasGrant bool
 	// withheld is the part of Held that the shard may not reuse once its tasks free it, or nil.
 	withheld *ledgerpb.Quota
+	// saveTo is Command.save_to for a shard whose jobs will yield after those of other shards, or nil.
+	saveTo *ledgerpb.Quota
 	// claimSlack is the least slack of the granted claims, in milliseconds.
 	claimSlack int64
 	// sequence is the shard's at the read.
@@ -173,12 +175,16 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			// The shard must follow a change of the default weight, or of a default total, by itself.
 			shares[index].Weight, shares[index].Total = own.Weight, own
 			reclaimsQuota := mustYield[index] && !isRaising
-			if proto.Equal(shares[index], stored[index]) && !reclaimsQuota {
+			startsSaves := granted[index].saveTo != nil && !isRaising
+			if proto.Equal(shares[index], stored[index]) && !reclaimsQuota && !startsSaves {
 				return nil
 			}
 			command := newShareCommand(accounts[index].sequence, shares[index])
 			if reclaimsQuota {
 				command.ReclaimTo, command.ReclaimSlack = granted[index].Held, computeReclaimSlack(granted)
+			}
+			if startsSaves {
+				command.SaveTo, command.ReclaimSlack = granted[index].saveTo, computeReclaimSlack(granted)
 			}
 			_, err := e.Shards.Execute(ctx, shards[index], command)
 			return err

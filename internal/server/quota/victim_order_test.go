@@ -47,3 +47,18 @@ func TestClaimantYieldsOnlyAfterTheOtherShards(t *testing.T) {
 		t.Errorf("second mustYield = %v, expected only shard 0", mustYield)
 	}
 }
+
+func TestClaimantSavesAtOnceIfTheOtherShardsFreeTooLittle(t *testing.T) {
+	total := &ledgerpb.Quota{Tenant: "tenant", RunningPower: 1000e3}
+	for claimPower, isSaveExpected := range map[int64]bool{900e3: false, 950e3: true} {
+		accounts := []Account{
+			measureAccount(t, total, 150e3, 100e3, umbrav1.Priority_PRIORITY_STANDARD),
+			measureAccount(t, total, 850e3, 850e3, umbrav1.Priority_PRIORITY_STANDARD),
+		}
+		accounts[0].criticalClaims = []*ledgerpb.Quota{{RunningPower: claimPower}}
+		granted, _ := grantCriticalClaims(total, accounts)
+		if saveTo := granted[0].saveTo; (saveTo != nil) != isSaveExpected || isSaveExpected && saveTo.RunningPower != 50e3 {
+			t.Errorf("claim of %d mW: saveTo = %v, expected a limit of 50 W: %t", claimPower, saveTo, isSaveExpected)
+		}
+	}
+}
