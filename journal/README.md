@@ -232,6 +232,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job restarted every second | [bug-overrun-restart-loop](bug-overrun-restart-loop.md) |
 | An overrunning job got half of its grace period | [bug-late-overrun-signal](bug-late-overrun-signal.md) |
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
+| Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
+| A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |
+| A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
 | Any refusal let a cell unpack without a reservation | [bug-refused-unpacking-report](bug-refused-unpacking-report.md) |

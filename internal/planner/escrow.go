@@ -126,10 +126,15 @@ func (p *Planner) CheckStorageQuota(name string, usedBytes, sizeBytes int64) *le
 const maxMeasuredWaiters = 1024
 
 // ListQuotaWaiters returns the first tasks that wait for the tenant's quota, except those that alone exceed its total.
+// An overrunning job has no priority.
 func (p *Planner) ListQuotaWaiters(name string) (uses []*ledgerpb.QuotaUse) {
 	owner := p.getTenant(name)
+	for _, id := range p.listBlockedOverruns(owner) {
+		task := p.state.Task(id)
+		uses = append(uses, &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: Never, HasStarted: true})
+	}
 	if owner.demoted == nil {
-		return nil
+		return uses
 	}
 	for entry, count := owner.demoted.list.first, 0; entry != nil && count < maxMeasuredWaiters; entry, count = entry.next, count+1 {
 		if w := entry.waiter; w.tier == tierOverQuota && !w.isAboveQuota {

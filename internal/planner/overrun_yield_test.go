@@ -78,3 +78,33 @@ func TestOverrunningJobThatForbidsSuspensionYieldsQuota(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "unsuspendable-overrun-keeps-quota", err)
 }
+
+func TestSuspendedOverrunAsksOtherShardsForQuota(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setPolicy(&pb.Policy{ShardCount: 2})
+	s.setQuota(newPowerShare(1000))
+	s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, onPlatform("p0"))
+	s.setQuota(newPowerShare(750))
+	s.advanceEndless("job", 5*minute)
+	if waiters := s.planner.ListQuotaWaiters("default"); len(waiters) != 1 || waiters[0].Power != 800*watt || waiters[0].Priority != 0 {
+		t.Errorf("waiters = %v, expected 800 W without a priority", waiters)
+	}
+
+	s.setQuota(newPowerShare(800))
+	s.advanceEndless("job", 200)
+
+	expectEqual(t, "holds a reservation", holdsReservation(s.tasks["job"]), true)
+	expectEqual(t, "waiter count", len(s.planner.ListQuotaWaiters("default")), 0)
+}
+
+func TestStopReserveLeavesTheNextTaskLikely(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 15*second, hour, mayOverrun, withoutSuspension, onPlatform("p0"), withGracePeriod(30*second))
+	decision := s.submit("next", 1500, minute, 85*second, onPlatform("p0"), startingAt(s.now+20*second)).Decision
+
+	var err error
+	if decision.WindowUnlikely {
+		err = fmt.Errorf("decision = %v, expected a likely window", decision)
+	}
+	require.ExpectedFailure(t, "stop-reserve-defers-next-task", err)
+}

@@ -110,6 +110,11 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 		}
 		p.setRetry(w, now)
 	}
+	for _, id := range p.listBlockedOverruns(p.getTenant(share.Tenant)) {
+		if w := p.backlog.waiters[id]; w != nil {
+			p.setRetry(w, now)
+		}
+	}
 	return result
 }
 

@@ -68,6 +68,8 @@ type tenant struct {
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *demotedWaiters
 	isUnderShare bool
+	// blockedOverrunIDs holds overrunning jobs that the share has kept suspended. Some may have resumed since.
+	blockedOverrunIDs []uint64
 	// overQuotaCounts counts the waiters in tierOverQuota without isAboveQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
@@ -371,6 +373,7 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	}
 	if isExceeded {
 		p.noteShortfall(owner.name, shortfall{})
+		p.noteBlockedOverrun(task)
 	}
 	return cause, isExceeded
 }

@@ -43,7 +43,7 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 			}
 			account.hasGrant = true
 			isClaim := func(use *ledgerpb.QuotaUse) bool {
-				return use.Power == claim.RunningPower && use.Work == claim.ReservedWork
+				return use.Priority != 0 && use.Power == claim.RunningPower && use.Work == claim.ReservedWork
 			}
 			if index := slices.IndexFunc(account.waiters, isClaim); index >= 0 {
 				account.claimSlack = min(account.claimSlack, account.waiters[index].Slack)

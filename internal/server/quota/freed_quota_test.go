@@ -39,3 +39,13 @@ func TestWaiterThatFitsGetsItsWholeShareInOneRound(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspendedOverrunGetsOnlyUnusedQuota(t *testing.T) {
+	for heldPower, expectedShare := range map[int64]int64{0: 75, 400: 700} {
+		accounts := []Account{newPowerAccount(1000, heldPower), newPowerAccount(1, 0)}
+		accounts[1].waiters = []*ledgerpb.QuotaUse{{Power: 850, HasStarted: true}}
+		if actual := computeShares(&ledgerpb.Quota{RunningPower: 1000}, accounts, false)[0].RunningPower; actual != expectedShare {
+			t.Errorf("heldPower=%d: shard 0 has running_power=%d, expected %d", heldPower, actual, expectedShare)
+		}
+	}
+}

@@ -42,7 +42,8 @@ func grantWaiters(total *ledgerpb.Quota, accounts []Account) {
 		if spare.fitsUse(waiter.QuotaUse) && mayOvertake {
 			spare, account.hasGrant = spareQuota{spare[0] - waiter.Power, spare[1] - waiter.Work}, true
 			AddAmounts(account.Held, &ledgerpb.Quota{RunningPower: waiter.Power, ReservedWork: waiter.Work})
-		} else if first == nil {
+		} else if first == nil && (waiter.Priority != 0 || !waiter.HasStarted) {
+			// A started waiter without a priority is an overrunning job, for which no quota is withheld.
 			first, firstWait = &waiter, estimateWait(accounts, spare, waiter.QuotaUse)
 			account.waiting.RunningPower, account.waiting.ReservedWork = waiter.Power, waiter.Work
 		}
