@@ -23,3 +23,6 @@ The cost is one exchange for each such move, outside the pause, and a small job 
 
 Tests: `TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs`, `TestDrainKeepsAJobWhoseTargetFailsToStageItsInputs`, `TestSourceLearnsTheResultOfStagingOnItsTarget`,
 `TestJobIsNotSignalledUntilItsTargetHasStagedItsInputs`, `TestStagingDoesNotShortenTheGracePeriod`, `TestJobWithoutPowerAvoidsATargetThatFailedToStageItsInputs`.
+
+**A regression,** found by an independent test of this fix: every cell that had failed any transfer was excluded for every job with inputs, so an agent's restart held a job on a degraded cell for 27 s.
+A target is now excluded only for the task whose move it failed, for 10 s, and never in an evacuation (`TestFailedMoveExcludesItsTargetForNoOtherJobAndNoEvacuation`).

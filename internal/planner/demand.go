@@ -145,14 +145,9 @@ func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cau
 // checkHostInService is checkHost with isInService in place of cell.isSchedulable.
 func (p *Planner) checkHostInService(task *ledgerpb.Task, cell *cellEntry, isInService bool) (lifecycle.Cause, bool) {
 	isEligible := isInService && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
-		(cell.canHostAll || ledger.CanHost(cell.Record, task)) && !p.isAvoided(task, cell) && !p.isPenalizedTarget(task, cell) &&
+		(cell.canHostAll || ledger.CanHost(cell.Record, task)) && !p.isAvoided(task, cell) && !p.migrations.IsFailedTarget(p.getTime(), task, cell.name) &&
 		p.replicas.CanRestore(task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
 	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
-}
-
-// isPenalizedTarget reports whether task would have to stage its inputs for a move to cell, which has recently failed a staging or a transfer.
-func (p *Planner) isPenalizedTarget(task *ledgerpb.Task, cell *cellEntry) bool {
-	return len(task.Spec.Inputs) > 0 && ledger.IsStarted(task) && task.Cell != cell.name && p.replicas.IsPenalized(p.getTime(), cell.name)
 }
 
 func getEnd(profile []timeline.Grant) int64 { return profile[len(profile)-1].End }

@@ -39,6 +39,8 @@ type Manager struct {
 	isMovePassDue bool
 	// moveRetryTimes holds the tasks whose move recently failed or found no target. It is local to one term of leadership.
 	moveRetryTimes map[uint64]int64
+	// targetRetryTimes is likewise, by task and cell, for the targets that have failed the move of a task with inputs.
+	targetRetryTimes map[uint64]map[string]int64
 	// cellsLackingHolder holds, by id, the cell of each task that no cell with a copy could take in their present evacuation. It is local to a term too.
 	cellsLackingHolder map[uint64]string
 }
@@ -48,6 +50,7 @@ func NewManager(state *ledger.State, committer *commit.Committer, placer Placer,
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
 		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
+		targetRetryTimes: map[uint64]map[string]int64{},
 	}
 }
 
@@ -65,6 +68,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 		}
 		if task.New == nil && task.Old != nil {
 			delete(m.moveRetryTimes, task.Old.Id)
+			delete(m.targetRetryTimes, task.Old.Id)
 		}
 	}
 }
@@ -90,6 +94,7 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 // BecomeLeader forgets what was local to an earlier term.
 func (m *Manager) BecomeLeader() {
 	clear(m.moveRetryTimes)
+	clear(m.targetRetryTimes)
 	clear(m.cellsLackingHolder)
 }
 

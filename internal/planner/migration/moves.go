@@ -22,6 +22,9 @@ const (
 // moveRetryDelay is the milliseconds between two attempts at a move that could not begin.
 const moveRetryDelay = 4 * commit.ScanInterval
 
+// targetRetryDelay is the milliseconds before a task tries a cell again that may have failed to stage its inputs.
+const targetRetryDelay = 10_000
+
 const reservedLinkDivisor = 8
 
 // maxMovesPerTick bounds the moves that one tick checks.
@@ -224,6 +227,11 @@ func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *led
 	return nil
 }
 
+// IsFailedTarget reports whether a move of task would stage its inputs on a cell that has recently failed such a move of it.
+func (m *Manager) IsFailedTarget(now int64, task *ledgerpb.Task, cellName string) bool {
+	return m.targetRetryTimes[task.Id][cellName] > now && ledger.IsStarted(task) && task.Cell != cellName && !m.mustSkipStaging(task)
+}
+
 // HandleMoveFailure aborts the move that its source reports as failed.
 func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb.MoveFailureReport) *ledgerpb.Result {
 	task, refusal := m.committer.FindInstance(cellName, report.Instance)
@@ -236,6 +244,12 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 	// The fault may be that of a member that forwarded the data.
 	for _, name := range task.Move.Chain[:slices.Index(task.Move.Chain, report.FailedCell)+1] {
 		m.replicas.PenalizeCell(now, name)
+	}
+	if len(task.Spec.Inputs) > 0 && report.FailedCell == task.Move.Target {
+		if m.targetRetryTimes[task.Id] == nil {
+			m.targetRetryTimes[task.Id] = map[string]int64{}
+		}
+		m.targetRetryTimes[task.Id][report.FailedCell] = now + targetRetryDelay
 	}
 	m.moveRetryTimes[task.Id] = now + commit.ScanInterval
 	if report.FailedCell == "" { // No penalty keeps the next attempt from failing likewise.
