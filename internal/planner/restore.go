@@ -73,7 +73,7 @@ func (p *Planner) ListPossibleRequeues(inventory *ledgerpb.InventoryReport) []*l
 		return ledger.CompareVersions(version.Checkpoint.GetContent(), p.state.Object(version.ObjectId).GetContent()) <= 0
 	})
 	for _, notice := range inventory.Notices {
-		if notice.Requeue != nil && p.replicas.IsLostSequence(notice.Sequence) {
+		if notice.Requeue != nil && p.replicas.IsLostSequence(notice.Sequence) && !p.replicas.IsNoticeInBackup(notice) {
 			versions = append(versions, notice.Requeue)
 		}
 	}

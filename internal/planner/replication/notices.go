@@ -18,6 +18,10 @@ import (
 // backupSequenceKey has, in decimal, the sequence of the last transaction before the lost part of the history.
 const backupSequenceKey = "restore/backup-sequence"
 
+// keptSequencesPrefix precedes the first sequence of a reconciliation during which a backup was taken. The value is that backup's
+// last sequence. Both are decimal. The history before that reconciliation is still lost, because its inventories may have been incomplete.
+const keptSequencesPrefix = "restore/kept-sequences/"
+
 // LostChanges is the merge of a task's recorded notices.
 type LostChanges struct {
 	// Amendment has the last value of each field that a notice has, and is nil without any.
@@ -34,7 +38,24 @@ func makeNoticeKey(taskID, requestDigest uint64) string {
 // IsLostSequence reports whether the shard is reconciling, and sequence is between its backup and its restore.
 func (m *Manager) IsLostSequence(sequence uint64) bool {
 	backupSequence, err := strconv.ParseUint(string(m.state.Setting(backupSequenceKey).GetValue()), 10, 64)
-	return err == nil && sequence > backupSequence && m.state.PredatesRestore(sequence)
+	return err == nil && sequence > backupSequence && m.state.PredatesRestore(sequence) &&
+		!slices.ContainsFunc(listSettings(m.state, keptSequencesPrefix), func(kept *ledgerpb.Setting) bool {
+			// Only PlanRestore writes the setting.
+			first, _ := strconv.ParseUint(kept.Key[len(keptSequencesPrefix):], 10, 64)
+			last, _ := strconv.ParseUint(string(kept.Value), 10, 64)
+			return first <= sequence && sequence <= last
+		})
+}
+
+// IsNoticeInBackup reports whether the backup is from a reconciliation that had recorded notice, and no notice of the task has followed.
+func (m *Manager) IsNoticeInBackup(notice *ledgerpb.TaskNotice) bool {
+	setting := m.state.Setting(makeNoticeKey(notice.TaskId, notice.RequestDigest))
+	return m.state.PredatesRestore(setting.GetRevision()) && coversNotice(ledger.DecodeNotices(setting), notice)
+}
+
+// coversNotice reports whether one of notices equals or replaces notice.
+func coversNotice(notices []*ledgerpb.TaskNotice, notice *ledgerpb.TaskNotice) bool {
+	return slices.ContainsFunc(notices, func(recorded *ledgerpb.TaskNotice) bool { return replacesNotice(recorded, notice) })
 }
 
 // AwaitsNotices reports whether a cell without an inventory may have a notice of task.
@@ -78,7 +99,7 @@ func replacesNotice(later, earlier *ledgerpb.TaskNotice) bool {
 func (m *Manager) AddNotice(transaction *ledgerpb.Transaction, notice *ledgerpb.TaskNotice) bool {
 	key := makeNoticeKey(notice.TaskId, notice.RequestDigest)
 	notices := ledger.DecodeNotices(m.state.Setting(key))
-	if slices.ContainsFunc(notices, func(recorded *ledgerpb.TaskNotice) bool { return replacesNotice(recorded, notice) }) {
+	if coversNotice(notices, notice) {
 		return false
 	}
 	notices = append(slices.DeleteFunc(notices, func(recorded *ledgerpb.TaskNotice) bool { return replacesNotice(notice, recorded) }), notice)

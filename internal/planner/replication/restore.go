@@ -55,9 +55,11 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	}
 	// This comes first, so that a recovery that is interrupted and repeated knows the raised epochs for its own.
 	addTransaction().Settings = []*ledgerpb.Setting{{Key: ledger.ReconcilingKey, Value: []byte("true"), Revision: firstSequence}}
-	if first := transactions[0]; !state.IsReconciling() {
-		first.Settings = append(first.Settings, &ledgerpb.Setting{Key: backupSequenceKey, Value: strconv.AppendUint(nil, state.Sequence(), 10), Revision: firstSequence})
+	first, sequenceKey := transactions[0], backupSequenceKey
+	if state.IsReconciling() {
+		sequenceKey = keptSequencesPrefix + strconv.FormatUint(state.Setting(ledger.ReconcilingKey).Revision, 10)
 	}
+	first.Settings = append(first.Settings, &ledgerpb.Setting{Key: sequenceKey, Value: strconv.AppendUint(nil, state.Sequence(), 10), Revision: firstSequence})
 	pauseExpiry(state, transactions[0])
 	report := &umbrav1.RestoreReport{RestoreTime: toTimestamp(now), UnfinishedTaskCount: uint64(state.TaskCount())}
 	if lost.start > 0 {
