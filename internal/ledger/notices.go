@@ -14,6 +14,9 @@ import (
 // MaxNoticesPerCell is the number of notices that a cell keeps. It discards the oldest.
 const MaxNoticesPerCell = 1 << 15
 
+// MaxNoticeBlockers is the most entries of StoredVersion.FirstBlockerIds.
+const MaxNoticeBlockers = 8
+
 // NoticePrefix precedes a task's id and request digest in the key of a setting, until a restore finishes. The value is a TaskNotices.
 const NoticePrefix = "restore/notices/"
 
@@ -48,6 +51,7 @@ func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice 
 		notice.Requeue = &ledgerpb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, LastProducerId: FindLastProducerID(spec)}
 		if blockerIDs := spec.Pipeline.GetBlockerIds(); len(blockerIDs) > 0 {
 			notice.Requeue.LastBlockerId = slices.Max(blockerIDs)
+			notice.Requeue.FirstBlockerIds = slices.Clone(slices.Sorted(slices.Values(blockerIDs))[:min(len(blockerIDs), MaxNoticeBlockers)])
 		}
 		if notice.LastVersion != nil {
 			notice.LastVersion.StateTree = task.Checkpoint.Content.StateTree
@@ -57,6 +61,13 @@ func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice 
 		}
 	}
 	return notice
+}
+
+// FindBlocker reports whether the task with id was an unfinished dependency at requeue, and whether requeue shows that.
+func FindBlocker(requeue *ledgerpb.StoredVersion, id uint64) (isBlocker, isKnown bool) {
+	firstIDs := requeue.FirstBlockerIds
+	isBlocker = id == requeue.LastBlockerId || slices.Contains(firstIDs, id)
+	return isBlocker, isBlocker || id > requeue.LastBlockerId || len(firstIDs) > 0 && id < firstIDs[len(firstIDs)-1]
 }
 
 // DecodeNotices returns the value of setting, which is nil or has NoticePrefix.

@@ -98,14 +98,31 @@ func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version 
 			p.hasDeferredRequeue = true
 			return
 		}
-		needsInputs := version.Exit == nil
+		repetition := &requeueRepetition{hasRun: version.Checkpoint != nil, needsInputs: version.Exit == nil}
+		findDependency := findFinished
 		if producerID := version.LastProducerId; p.replicas.IsLostSequence(producerID) && p.state.Object(producerID) == nil {
 			// The backup has at most an earlier task with the producer's request ID, which was not requeued.
-			finished, needsInputs, findFinished = ledger.ReplaceSpec(finished, finished.Spec), false, func(string) *ledgerpb.Task { return nil }
+			finished, repetition.needsInputs, findDependency = ledger.ReplaceSpec(finished, finished.Spec), false, func(string) *ledgerpb.Task { return nil }
 			ledger.UnbindInputs(finished)
 		}
-		p.reopenRestoredTask(max(now, p.state.Time()), finished, version.Checkpoint != nil, needsInputs, version.LastBlockerId, findFinished)
+		now = max(now, p.state.Time())
+		p.reopenRestoredTask(now, finished, version, repetition, findDependency)
+		for _, id := range repetition.awaitedIDs {
+			p.replicas.PostponeRequeue(now, id, version)
+		}
+		for _, id := range repetition.reopenedIDs {
+			for _, requeue := range p.replicas.TakePostponedRequeues(now, id) {
+				p.RepeatLostRequeue(now, findFinished(requeue.RequestId), requeue, findFinished)
+			}
+		}
 	}
+}
+
+// requeueRepetition is the state that the repeated requeues of a task and of its dependencies share.
+type requeueRepetition struct {
+	hasRun, needsInputs bool
+	// awaitedIDs has the finished dependencies whose own notices may yet let the task be reopened.
+	awaitedIDs, reopenedIDs []uint64
 }
 
 // mayHaveExpired reports whether task would have expired by now if the restore had not paused expiry.
@@ -116,8 +133,8 @@ func (p *Planner) mayHaveExpired(now int64, task *ledgerpb.Task) bool {
 // reopenRestoredTask repeats the lost requeue of finished, and returns its live record. Its dependencies
 // were live or had succeeded then, so it first requeues those that the backup has as failed. If both the producer of an input and
 // its outputs are gone, the input stays unbound or, with needsInputs, the result is nil. It is nil too if a cancelled dependency has rejected the task again.
-// Each dependency with an id above lastBlockerID is known to have succeeded.
-func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun, needsInputs bool, lastBlockerID uint64, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
+// requeue shows which dependencies were unfinished. If it leaves that open for one that may have expired, the result is nil, with repetition.awaitedIDs.
+func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue *ledgerpb.StoredVersion, repetition *requeueRepetition, findFinished func(requestID string) *ledgerpb.Task) *ledgerpb.Task {
 	// Request IDs that were used again can form a cycle.
 	findOtherFinished := func(requestID string) *ledgerpb.Task {
 		if requestID == finished.RequestId {
@@ -125,9 +142,9 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		}
 		return findFinished(requestID)
 	}
-	var lastIndirectBlockerID uint64
-	if !hasRun {
-		lastIndirectBlockerID = math.MaxUint64
+	indirectRequeue := &ledgerpb.StoredVersion{}
+	if !repetition.hasRun {
+		indirectRequeue.LastBlockerId = math.MaxUint64
 	}
 	dependencyIDs := map[string]uint64{}
 	var blockerIDs []uint64
@@ -141,16 +158,26 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 			dependency.Id > finished.Id && (finished.Epoch > 0 || dependency.Spec.Pipeline.GetGroup() != finished.Spec.Pipeline.GetGroup()) {
 			continue
 		}
+		isBlocker, isKnown := ledger.FindBlocker(requeue, dependency.Id)
 		// The success may be that of a later task with the request ID. If it is this one's, its own notice or version reopens it.
-		if dependency.Id > lastBlockerID && p.mayHaveExpired(now, dependency) &&
+		if isKnown && !isBlocker && p.mayHaveExpired(now, dependency) &&
 			!slices.ContainsFunc(finished.Spec.Inputs, func(input *ledgerpb.Input) bool { return input.Task == requestID }) {
 			continue
 		}
-		if dependency.Status == ledgerpb.Status_STATUS_CANCELLED && !hasRun {
+		if dependency.Status == ledgerpb.Status_STATUS_CANCELLED && !repetition.hasRun {
 			return nil
 		}
 		if ledger.IsRequeueable(dependency) {
-			if dependency = p.reopenRestoredTask(now, dependency, hasRun, needsInputs, lastIndirectBlockerID, findOtherFinished); dependency == nil {
+			id := dependency.Id
+			if !isKnown && p.mayHaveExpired(now, dependency) {
+				repetition.awaitedIDs = []uint64{id}
+				return nil
+			}
+			if dependency = p.reopenRestoredTask(now, dependency, indirectRequeue, repetition, findOtherFinished); dependency == nil {
+				if len(repetition.awaitedIDs) > 0 {
+					// Only the two ends of the chain are kept, so the records are linear in its length.
+					repetition.awaitedIDs = []uint64{repetition.awaitedIDs[0], id}
+				}
 				return nil
 			}
 		}
@@ -165,7 +192,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		case producerID != 0:
 			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producerID, Path: input.Path, SizeBytes: input.SizeBytes}
 		case p.state.Object(input.TaskId) != nil:
-		case needsInputs:
+		case repetition.needsInputs:
 			return nil
 		default:
 			inputs[index] = &ledgerpb.Input{Task: input.Task, Path: input.Path}
@@ -180,7 +207,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		slices.Sort(blockerIDs)
 		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))
 	}
-	if cause, isRequired := p.findApprovalCause(task); isRequired && !hasRun {
+	if cause, isRequired := p.findApprovalCause(task); isRequired && !repetition.hasRun {
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
 	} else {
 		lifecycle.DecideTask(now, task, replication.RestoredCause)
@@ -195,5 +222,6 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, hasRun,
 		object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytes(task.Spec))
 	}
 	_ = p.committer.Commit(transaction)
+	repetition.reopenedIDs = append(repetition.reopenedIDs, task.Id)
 	return p.state.Task(task.Id)
 }

@@ -252,7 +252,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if err := m.commitReportLists(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
-	for deletions := range slices.Chunk(listDeletions(m.state, ledger.NoticePrefix), restoreChunkRecords) {
+	for deletions := range slices.Chunk(listDeletions(m.state, ledger.NoticePrefix, postponedRequeuePrefix), restoreChunkRecords) {
 		transaction := m.committer.NewTransaction(now)
 		transaction.Settings = deletions
 		if err := m.committer.Commit(transaction); err != nil {
