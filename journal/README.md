@@ -155,6 +155,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
 | Avoided cells kept a job on a cell in maintenance | [bug-avoided-cells-strand-job](bug-avoided-cells-strand-job.md) |
+| A backup from a reconciliation was restored wrongly | [bug-backup-in-reconciliation](bug-backup-in-reconciliation.md) |
 | A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |
 | One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
 | A late deletion removed a newer artifact | [bug-call-records-are-displaced](bug-call-records-are-displaced.md) |
