@@ -8,5 +8,6 @@
 For the same reason, a stage whose dependencies had succeeded could be rejected for a deadline that had been extended.
 
 **Fix.** A blocked task of the backup is reviewed only after the last inventory. With a dead cell, a stage without data therefore waits for `finish --force`.
+A requeued stage is also reopened after the restore has cancelled its dependency, so that its own cancellation can still apply.
 
-**Tests.** `TestCancelledStageWithoutDataIsCancelledInAnyOrderOfInventories` and `TestReadyStageWithoutDataWaitsForItsLostDeadline`.
+**Tests.** `TestCancelledStageWithoutDataIsCancelledInAnyOrderOfInventories`, `TestRequeuedStageIsCancelledAlsoAfterItsDependency` and `TestReadyStageWithoutDataWaitsForItsLostDeadline`.

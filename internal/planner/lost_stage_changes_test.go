@@ -47,3 +47,25 @@ func TestReadyStageWithoutDataWaitsForItsLostDeadline(t *testing.T) {
 
 	s.expectStatus("stage", pb.Status_STATUS_STARTED)
 }
+
+func TestRequeuedStageIsCancelledAlsoAfterItsDependency(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newTestShard(t, 3, 2)
+		s.submit("first", 100, hour, minute, dependingOn())
+		for _, requestID := range []string{"cancelled", "rejected"} {
+			s.tryWithFinished(newSubmitCommand(requestID, s.newSpec(100, minute, 10*hour, dependingOn("first"))))
+		}
+		m := newRestoreModel(s, seed)
+		for _, requestID := range []string{"first", "cancelled", "rejected"} {
+			s.tryWithFinished(newRequeueCommand(requestID, &pb.Amendment{Deadline: s.now + 10*hour}))
+		}
+		s.cancel("cancelled")
+		s.cancel("first")
+
+		m.restoreBackup()
+		m.finishRestore(true)
+
+		s.expectStatus("cancelled", pb.Status_STATUS_CANCELLED)
+		s.expectStatus("rejected", pb.Status_STATUS_REJECTED)
+	}
+}

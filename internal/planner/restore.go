@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -148,6 +149,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	}
 	dependencyIDs := map[string]uint64{}
 	var blockerIDs []uint64
+	var cancelledDependency *ledgerpb.Task
 	for requestID := range ledger.ListDependencies(finished.Spec) {
 		dependency := p.state.FindTask(finished.Tenant, requestID)
 		if dependency == nil {
@@ -165,7 +167,11 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 			continue
 		}
 		if dependency.Status == ledgerpb.Status_STATUS_CANCELLED && !repetition.hasRun {
-			return nil
+			if p.replicas.HasCountersOfBackup(dependency) || finished.Epoch > 0 {
+				return nil
+			}
+			// The restore has repeated this cancellation. The task's own may follow, so it is rejected only after the last inventory.
+			cancelledDependency, blockerIDs = dependency, append(blockerIDs, dependency.Id)
 		}
 		if ledger.IsRequeueable(dependency) {
 			id := dependency.Id
@@ -214,6 +220,9 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	}
 	transaction := p.committer.NewTransaction(now, task)
 	transaction.RequeuedTask, transaction.RequeuedDecision = predecessor, finished.Decision
+	if cancelledDependency != nil {
+		dependency.AddMarker(transaction, cancelledDependency)
+	}
 	replication.ReportRepeatedRequeue(transaction, task)
 	p.replicas.MarkRepetition(transaction, task)
 	if ledger.NeedsObject(task.Spec) {

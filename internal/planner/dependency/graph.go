@@ -206,10 +206,15 @@ func (g *Graph) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	}
 	for _, task := range transaction.Tasks {
 		if ledger.IsFinished(task) && task.Status != ledgerpb.Status_STATUS_SUCCEEDED && g.producers[task.Id] != nil {
-			marker := &ledgerpb.Setting{Key: makeMarkerKey(task.Id), Value: []byte(task.RequestId), Revision: transaction.Sequence}
-			transaction.Settings = append(transaction.Settings, marker)
+			AddMarker(transaction, task)
 		}
 	}
+}
+
+// AddMarker makes transaction write the failure marker of task, which has ended without success.
+func AddMarker(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
+	marker := &ledgerpb.Setting{Key: makeMarkerKey(task.Id), Value: []byte(task.RequestId), Revision: transaction.Sequence}
+	transaction.Settings = append(transaction.Settings, marker)
 }
 
 // HasMarker reports whether the task with the given id has ended without success, and its consumers are still being rejected.
