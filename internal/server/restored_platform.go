@@ -12,6 +12,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -59,12 +60,30 @@ func (s *platformAssigner) isAssignmentLost(ctx context.Context, current *direct
 	if !isKnown {
 		return isReconciling || isRegistrationLost, nil
 	}
-	if isReconciling || !isRegistrationLost {
-		return isRegistrationLost, nil
+	if !isRegistrationLost {
+		return false, nil
 	}
-	// After the restore, the present shard may have stored copies on any cell that has had an agent.
+	return s.canMovePlatform(ctx, platform, previous.ID, isReconciling)
+}
+
+// canMovePlatform reports whether a lost registration with shard outweighs the cells of platform in its present shard.
+func (s *platformAssigner) canMovePlatform(ctx context.Context, platform string, shard uint32, isReconciling bool) (bool, error) {
 	_, cells, err := s.listPlatformCells(ctx, platform)
-	return !slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool { return cell.Record.Agent != nil }), err
+	if err != nil {
+		return false, err
+	}
+	if !isReconciling {
+		// After the restore, the present shard may have stored copies on any cell that has had an agent.
+		return !slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool { return cell.Record.Agent != nil }), nil
+	}
+	if !slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool {
+		return cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
+	}) {
+		return true, nil
+	}
+	// If the backup has the platform in shard, other agents have shown a move that this one has missed.
+	former, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: platform}, PageSize: 1})
+	return len(former.GetCells()) == 0, err
 }
 
 // checkPlatformIsNew returns an error while a restore may have lost the shard of platform, which has none.

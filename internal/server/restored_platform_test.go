@@ -14,11 +14,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // restoreWithoutPlatform returns a restored cluster whose lost history had added p4 to shard 1, and moved p2 there.
 func restoreWithoutPlatform(t *testing.T) *testCluster {
 	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}})
+	c.publishCells("p0")
 	file := c.createBackup()
 	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p4", Shard: new(uint32(1))}))
 	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p2"}))
@@ -56,10 +58,10 @@ func (c *testCluster) locateRegisteredPlatform(platform string, previousShard ui
 	})).Shards[0]
 }
 
-// readLostPeriod returns the backup's and the restore's time in shard 1.
-func (c *testCluster) readLostPeriod() (backupTime, restoreTime int64) {
+// readLostPeriod returns the backup's and the restore's time in shard.
+func (c *testCluster) readLostPeriod(shard uint32) (backupTime, restoreTime int64) {
 	report := &umbrav1.RestoreReport{}
-	require.NoError(c.t, proto.Unmarshal(require.Value(c.nodes["s0"].server.shards.ReadSetting(c.t.Context(), 1, ledger.RestoreReportKey)).Value, report))
+	require.NoError(c.t, proto.Unmarshal(require.Value(c.nodes["s0"].server.shards.ReadSetting(c.t.Context(), shard, ledger.RestoreReportKey)).Value, report))
 	return report.BackupTime.AsTime().UnixMilli(), report.RestoreTime.AsTime().UnixMilli()
 }
 
@@ -80,7 +82,7 @@ func TestAgentThatNamesNoShardWaitsForAnotherDuringARestore(t *testing.T) {
 func TestPlatformThatMovedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
-	backupTime, restoreTime := c.readLostPeriod()
+	backupTime, restoreTime := c.readLostPeriod(1)
 
 	for _, registeredAt := range []int64{0, backupTime, restoreTime} {
 		if shard := c.locateRegisteredPlatform("p2", 1, registeredAt); shard != 0 {
@@ -92,10 +94,29 @@ func TestPlatformThatMovedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	}
 }
 
+func TestAgentThatMissedAMoveDoesNotRevertItDuringARestore(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	backupTime, _ := c.readLostPeriod(1)
+	stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(t.Context()))
+	require.NoError(t, stream.Send(&agentpb.SessionRequest{
+		Shard: 1, RegisteredAt: backupTime + 1, Registrations: []*ledgerpb.Registration{{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{}}},
+	}))
+	require.WaitUntil(t, "the agent has its schedule", func() bool { return len(require.Value(stream.Recv()).Updates) > 0 })
+	inventory := &ledgerpb.Report{Cell: "p0-c0", Kind: &ledgerpb.Report_Inventory{Inventory: &ledgerpb.InventoryReport{IsLast: true}}}
+	require.NoError(t, stream.Send(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: 1, Report: inventory}}}))
+	require.WaitUntil(t, "the inventory has its result", func() bool { return len(require.Value(stream.Recv()).Results) > 0 })
+
+	backupTime, _ = c.readLostPeriod(0)
+	if shard := c.locateRegisteredPlatform("p0", 0, backupTime+1); shard != 1 {
+		t.Errorf("platform p0 is on shard %d, expected 1", shard)
+	}
+}
+
 func TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
-	backupTime, _ := c.readLostPeriod()
+	backupTime, _ := c.readLostPeriod(1)
 	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(t.Context(), &umbrav1.FinishRestoreRequest{Force: true}))
 	c.publishCells("p4")
 
