@@ -11,3 +11,5 @@
 **Cost.** Each attempt waits up to 6 s for the lease of the submission.
 
 **Test.** `server.TestRepeatedSubmissionOfAFinishedTaskDoesNotKeepAnArtifact`.
+
+An independent test of the whole system found a second window, between the unpin and the deletion, which refused 4 of 60 deletions. Both are now repeated together (`TestPinBetweenTheUnpinAndTheDeletionIsCheckedAgain`).

@@ -264,9 +264,9 @@ func (s *artifactService) DeleteArtifact(ctx context.Context, request *umbrav1.D
 	if err != nil {
 		return nil, err
 	}
-	if err := s.releaseUnusedPin(ctx, key); err != nil {
-		return nil, err
-	}
-	_, err = s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}, newArtifactAudit(ctx, key))
+	err = deleteUnusedArtifact(key.Name, func() (bool, error) { return s.releaseUnusedPin(ctx, key) }, func() error {
+		_, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}, newArtifactAudit(ctx, key))
+		return err
+	})
 	return &umbrav1.DeleteArtifactResponse{}, err
 }

@@ -79,24 +79,31 @@ func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usa
 	return err
 }
 
-// releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
-func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) error {
-	// A new pin may be that of a call that changes nothing, such as the repeated submission of a finished task.
+// deleteUnusedArtifact calls releasePin and then deleteArtifact, and repeats both if the artifact is pinned again meanwhile.
+// That pin may be of a call that changes nothing, such as the repeated submission of a finished task.
+func deleteUnusedArtifact(name string, releasePin func() (isUnused bool, err error), deleteArtifact func() error) error {
 	for range maxUnpinAttempts {
-		if err := s.tryReleasePin(ctx, key); status.Code(err) != codes.Aborted {
+		isUnused, err := releasePin()
+		if status.Code(err) == codes.Aborted {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := deleteArtifact(); !isUnused || status.Code(err) != codes.FailedPrecondition {
 			return err
 		}
 	}
-	return status.Errorf(codes.Aborted, "submissions or updates that name artifact %q keep arriving; try again when they have stopped", key.Name)
+	return status.Errorf(codes.Aborted, "submissions or updates that name artifact %q keep arriving; try again when they have stopped", name)
 }
 
-func (s *dataRelay) tryReleasePin(ctx context.Context, key *shardpb.ArtifactKey) error {
+// releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
+func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) (isUnused bool, _ error) {
 	artifact, err := s.findArtifact(ctx, key)
 	if status.Code(err) == codes.NotFound || err == nil && (!s.isUpgraded() || artifact.PinnedUntil == 0) {
-		return nil
+		return s.isUpgraded(), nil
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	usage, err := s.scanInputs(ctx, key.Tenant)
 	if err == nil && usage.deadlines[artifactName{key.Tenant, key.Name}] == 0 && artifact.SubmissionDeadline > usage.decidedThroughTime {
@@ -104,9 +111,9 @@ func (s *dataRelay) tryReleasePin(ctx context.Context, key *shardpb.ArtifactKey)
 		usage, err = s.scanInputs(ctx, key.Tenant)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	return s.lowerPin(ctx, artifact.Object, usage)
+	return usage.deadlines[artifactName{key.Tenant, key.Name}] == 0, s.lowerPin(ctx, artifact.Object, usage)
 }
 
 // sweepPins lowers the pins of the artifacts in the shards that this server leads, so that they expire on time.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -26,4 +27,20 @@ func TestRepeatedSubmissionOfAFinishedTaskDoesNotKeepAnArtifact(t *testing.T) {
 	repetition := time.AfterFunc(replication.SubmissionLease*time.Millisecond/2, func() { _, _ = cluster.Tenant.Submit(ctx, "rejected", spec) })
 	defer repetition.Stop()
 	requireCode(t, codes.OK, getError(umbrav1.NewArtifactServiceClient(cluster.Tenant).DeleteArtifact(ctx, &umbrav1.DeleteArtifactRequest{Name: "data"})))
+}
+
+func TestPinBetweenTheUnpinAndTheDeletionIsCheckedAgain(t *testing.T) {
+	for isTaskFinished, expected := range map[bool]codes.Code{true: codes.OK, false: codes.FailedPrecondition} {
+		scanCount := 0
+		releasePin := func() (bool, error) {
+			scanCount++
+			return scanCount == 1 || isTaskFinished, nil
+		}
+		requireCode(t, expected, deleteUnusedArtifact("data", releasePin, func() error {
+			if scanCount > 1 && isTaskFinished {
+				return nil
+			}
+			return status.Error(codes.FailedPrecondition, "the artifact is pinned")
+		}))
+	}
 }
