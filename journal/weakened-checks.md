@@ -74,3 +74,9 @@ The simulation also compares the spec and the checkpoint of every revision that 
 Neither checker sees restores, retention, paused admission, revocations, secrets, the bytes of inputs, the clients' parsers or what isolation does to a program. Those have only their own tests.
 
 The report's "infinite time" was [a fault of the report](bug-report-misstates-cuts-and-pauses.md).
+
+## The race run has eight threads
+
+`TestRequestIDsSurviveSlotMovesAndLeaderCrashesUnderLoad` timed out in 5 of 5 runs under the detector, on 32 cores; the hypervisor took up to half of them. The code before the latest fixes failed likewise.
+A dump showed 27 goroutines in reads of the store, for each of which a race build of Pebble calls `debug.Stack`. With 4 or 8 threads the test passed in 26 s, so the race run has `-cpu 8`.
+No test's workload, timeout or assertion changed.
