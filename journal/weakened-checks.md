@@ -75,8 +75,8 @@ Neither checker sees restores, retention, paused admission, revocations, secrets
 
 The report's "infinite time" was [a fault of the report](bug-report-misstates-cuts-and-pauses.md).
 
-## The race run has eight threads
+## The server's race run has eight threads
 
 `TestRequestIDsSurviveSlotMovesAndLeaderCrashesUnderLoad` timed out in 5 of 5 runs under the detector, on 32 cores; the hypervisor took up to half of them. The code before the latest fixes failed likewise.
-A dump showed 27 goroutines in reads of the store, for each of which a race build of Pebble calls `debug.Stack`. With 4 or 8 threads the test passed in 26 s, so the race run has `-cpu 8`.
-No test's workload, timeout or assertion changed.
+A dump showed 27 goroutines in reads of the store, for each of which a race build of Pebble calls `debug.Stack`. With 4 or 8 threads the test passed in 26 s, so the server's race run has `-cpu 8`.
+No timeout or assertion changed. An independent check calls it slightly weaker, since it has fewer interleavings and gRPC workers; the run without the detector keeps every core.
