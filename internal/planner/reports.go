@@ -155,6 +155,9 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 		return &ledgerpb.Result{}
 	}
 	if report.MoveAttempt != 0 {
+		if result := p.migrations.AbortMoveToUnschedulableCell(now, old); result != nil {
+			return result
+		}
 		if result := p.migrations.AbortUnusableHandoff(now, old, report.Checkpoint); result != nil {
 			return result
 		}

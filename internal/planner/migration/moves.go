@@ -311,6 +311,16 @@ func (m *Manager) hasLostParticipant(id uint64, move activeMove) bool {
 	})
 }
 
+// AbortMoveToUnschedulableCell aborts the task's move if its target has left service since the last pass of abortStalledMoves,
+// and otherwise returns nil. A failing source still hands over to a connected target, which may hold the only healthy copy.
+func (m *Manager) AbortMoveToUnschedulableCell(now int64, task *ledgerpb.Task) *ledgerpb.Result {
+	name := task.Move.Target
+	if name == "" || ledger.IsSchedulable(m.state.Cell(name).Record) || m.isFailing(task.Cell) && lifecycle.IsConnected(m.state, name) {
+		return nil
+	}
+	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+}
+
 // AbortStaleHandoff aborts the move of a task for which lifecycle.IsHandoffTooStale holds, and lets it run in place.
 func (m *Manager) AbortStaleHandoff(now int64, task *ledgerpb.Task) *ledgerpb.Result {
 	m.moveRetryTimes[task.Id] = max(now, lifecycle.GetReservationEnd(task)) + moveRetryDelay
