@@ -26,6 +26,9 @@ func checkResult(old, task *ledgerpb.Task) error {
 	if task.HasJobEnded && (!IsStarted(task) || task.Epoch != old.GetEpoch()) {
 		return fmt.Errorf("has_job_ended is set without the instance of epoch=%d: %w", old.GetEpoch(), ErrEpochMismatch)
 	}
+	if task.PendingStop != nil && (!IsStarted(task) || task.Epoch != old.GetEpoch() || task.HasJobEnded || task.Move != nil || len(task.Reservation) > 0) {
+		return fmt.Errorf("pending_stop is set, but the instance of epoch=%d has ended, or has a move or a reservation: %w", old.GetEpoch(), ErrMalformed)
+	}
 	hasEnded := task.HasJobEnded || old.GetHasJobEnded() && task.Epoch == old.Epoch
 	if hasEnded && (task.Move != nil || !IsAccepting(task.Decision.Outcome)) {
 		return fmt.Errorf("a task whose job has ended has a move or outcome=%s: %w", task.Decision.Outcome, ErrMalformed)

@@ -57,3 +57,25 @@ func TestJobThatHasEndedIsNeitherMovedNorRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestInstanceWithPendingStopGetsNoReservationOrMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit     func(*pb.Task)
+		expected error
+	}{
+		"waits":                 {func(task *pb.Task) { task.Reservation, task.Move = nil, nil }, nil},
+		"keeps its reservation": {func(task *pb.Task) { task.Move = nil }, ErrMalformed},
+		"moves":                 {func(task *pb.Task) { task.Reservation, task.Move = nil, &pb.Move{Target: "p1-c0"} }, ErrMalformed},
+		"restarts":              {func(task *pb.Task) { task.Reservation, task.Move, task.Epoch = nil, nil, 2 }, ErrMalformed},
+	} {
+		f := newFixture(t)
+		err := f.commit(func() {
+			task := f.editJob()
+			task.PendingStop = &pb.Decision{}
+			test.edit(task)
+		})
+		if !errors.Is(err, test.expected) {
+			t.Errorf("%s: error = %v, expected %v", name, err, test.expected)
+		}
+	}
+}

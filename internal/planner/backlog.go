@@ -142,7 +142,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
 			p.setRetry(w, changeTime)
 		}
-	case lifecycle.IsHeld(task) || task.Move != nil:
+	case lifecycle.IsHeld(task) || task.Move != nil || task.PendingStop != nil:
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
@@ -155,11 +155,14 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 // earlier by the time that it takes to reject the others with the same deadline, so that the margin holds for all.
 func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 	expiry, deadline := lifecycle.ComputeExpiry(task), task.Spec.Deadline
+	if task.PendingStop != nil {
+		expiry = deadline - lifecycle.RejectionMargin
+	}
 	switch {
 	case w.reservedCell != nil:
 		return task.Reservation[0].Start - lifecycle.StartLead
-	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
-		// The move ends in a new record, by a transfer or an abort.
+	case (task.Move != nil || task.PendingStop != nil) && ledger.IsAccepting(task.Decision.Outcome):
+		// A move ends in a new record, by a transfer or an abort. So does a stop, by a report or the loss of the cell.
 		return Never
 	case len(task.Reservation) == 0 && expiry > deadline-maxSpread:
 		expiry = min(expiry, deadline-lifecycle.RejectionMargin-b.deadlineCounts[deadline/1000]/rejectionsPerMillisecond)
@@ -277,7 +280,9 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.retryWaiter(now, w)
 			continue
 		default:
-			p.rejectExpired(now, task, p.findExpiryCause(now, task, w.owner))
+			if cause := p.findExpiryCause(now, task, w.owner); task.PendingStop != nil || !p.requestStop(now, task, cause) {
+				p.rejectExpired(now, task, cause)
+			}
 		}
 		if p.committer.CommitTasks(now, task) != nil {
 			p.setDeadlineTimer(w, now+minRetryDelay)
@@ -401,6 +406,8 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		}
 		p.setRetry(w, Never)
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
+	case old.PendingStop != nil:
+		p.setRetry(w, Never)
 	case ledger.IsStarted(old):
 		p.scheduleRetry(now, w, old)
 		p.retryStartedTask(now, old)

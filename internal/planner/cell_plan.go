@@ -352,6 +352,9 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav
 	}
 	switch {
 	case !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension:
+		if c.planner.requestStop(c.now, task, cause) {
+			return task
+		}
 		lifecycle.WithdrawReservation(c.now, task)
 	default:
 		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
@@ -365,6 +368,6 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav
 			return task
 		}
 	}
-	lifecycle.DeferOrReject(c.now, task, cause)
+	c.planner.deferOrStop(c.now, task, cause)
 	return task
 }

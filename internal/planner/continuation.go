@@ -39,13 +39,9 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	}
 	lifecycle.ReplaceProfile(now, task, nil)
 	lifecycle.TrimOverrun(task, task.WorkDone)
-	if task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task)) {
-		lifecycle.ReleaseCell(now, task)
-	}
-	if now >= lifecycle.ComputeExpiry(task) {
-		p.rejectExpired(now, task, cause)
-	} else {
-		lifecycle.DecideTask(now, task, cause)
+	mustFence := task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task))
+	if endsInstance := mustFence || now >= lifecycle.ComputeExpiry(task); !endsInstance || !p.requestStop(now, task, cause) {
+		p.decideStoppedTask(now, task, cause, mustFence)
 	}
 	_ = p.committer.CommitTasks(now, task)
 }

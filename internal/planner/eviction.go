@@ -151,7 +151,7 @@ func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, reason
 	// What the incoming task leaves of the resource was less than the candidate's part of it.
 	requested := c.getOccupation(candidate).Load.Get(candidate.eviction.Resource)
 	blockingCause, _ := lifecycle.ToCause(timeline.Shortfall{Resource: candidate.eviction.Resource, Requested: requested, Available: requested - candidate.eviction.GetDeficit()})
-	lifecycle.DeferOrReject(c.now, task, blockingCause.WithReason(reason))
+	c.planner.deferOrStop(c.now, task, blockingCause.WithReason(reason))
 	return task
 }
 

@@ -244,7 +244,7 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	}
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
-	} else if !task.HasJobEnded && isSlowed(task) {
+	} else if !task.HasJobEnded && task.PendingStop == nil && isSlowed(task) {
 		cell.slowed.addTask(task)
 	}
 }

@@ -1,13 +1,11 @@
 package planner_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -67,21 +65,6 @@ func TestJobThatHasEndedKeepsItsInstanceUntilItsExitIsReported(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
-	d := newDataPlane(t, 2, 2)
-	id := d.submit("p0-c0", asProgram(1), func(spec *pb.Spec) { spec.ForbidSuspension = true })
-	end := &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: d.state.Task(id).Epoch}}}
-	d.publishSafetyShare("p0-c0")
-
-	result := d.planner.Execute(d.now, &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: end}}})
-
-	var err error
-	if result.Refusal != pb.Refusal_REFUSAL_NONE {
-		err = fmt.Errorf("refusal = %v, expected none", result.Refusal)
-	}
-	require.ExpectedFailure(t, "cut-overtakes-job-end", err)
 }
 
 func TestJobThatHasEndedRunsAgainIfItsAgentLosesTheResult(t *testing.T) {

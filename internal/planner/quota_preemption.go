@@ -153,13 +153,16 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 		requested = 1000 * computeQuotaWork(task)
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
+	if task.Spec.ForbidSuspension && p.requestStop(now, task, blockingCause) {
+		return task
+	}
 	lifecycle.WithdrawReservation(now, task)
 	p.trimExtension(task)
 	if p.findEvictionTime(now, task) != Never {
 		// The decision's cause is the only record of a scheduled eviction.
 		blockingCause = lifecycle.GetCause(task)
 	}
-	lifecycle.DeferOrReject(now, task, blockingCause)
+	p.deferOrStop(now, task, blockingCause)
 	return task
 }
 

@@ -29,7 +29,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if refusal != nil {
 		return refusal
 	}
-	if old.HasJobEnded {
+	if old.HasJobEnded || old.PendingStop != nil {
 		return commit.EmptyResult
 	}
 	task := lifecycle.CopyTask(old)

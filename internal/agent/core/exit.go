@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"strings"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -51,6 +52,21 @@ func (c *Cell) reportEnd(j *job) {
 	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_JobEnd{JobEnd: &ledgerpb.JobEndReport{Instance: j.getInstance()}}})
 	j.endReportAt = c.now + progressInterval
 	j.wakeBy(j.endReportAt)
+}
+
+// confirmStop answers Task.PendingStop, unless the job has ended. The record grants
+// no power, and the first answer waits until the driver has seen an exit that preceded the suspension.
+func (c *Cell) confirmStop(j *job) {
+	if !c.isOwner(j) || j.task.PendingStop == nil || j.hasEnded {
+		j.stopReportAt = 0
+		return
+	}
+	j.stopReportAt = cmp.Or(j.stopReportAt, c.now+firstProgressDelay)
+	if c.isSynchronized && c.isDue(j, j.stopReportAt) {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Stop{Stop: &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}}})
+		j.stopReportAt = c.now + progressInterval
+		j.wakeBy(j.stopReportAt)
+	}
 }
 
 // NotifyExit records how a driver instance has ended.

@@ -80,6 +80,8 @@ type instance struct {
 	lastRequestID, answeredRequestID uint64
 	// isWaiting tells whether a checkpoint request has been unanswered since workTime.
 	isWaiting bool
+	// waitStartedAt is when that wait began, and waitReportAt the time of the next report of it.
+	waitStartedAt, waitReportAt int64
 	// If hasCommitSlot, the next checkpoint may begin at commitSlotAt.
 	commitSlotAt                      int64
 	hasCommitSlot, hasBegunCheckpoint bool
@@ -99,6 +101,8 @@ type instance struct {
 	hasEnded bool
 	// endReportAt is the earliest time of the next report of that.
 	endReportAt int64
+	// stopReportAt is the time of the next answer to Task.PendingStop, or 0 if the record has none.
+	stopReportAt int64
 	// exit is set in phaseExited.
 	exit *ledgerpb.ExitReport
 }
@@ -179,7 +183,8 @@ func (c *Cell) advanceJob(j *job) {
 		c.reportEnd(j)
 	}
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
-	j.isWaiting = j.lastRequestID > j.answeredRequestID
+	c.followCallWait(j)
+	c.confirmStop(j)
 	c.updateDemand(j)
 }
 

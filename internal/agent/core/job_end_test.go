@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -116,5 +117,48 @@ func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {
 	exit := takeReport(restarted, (*pb.Report).GetExit)
 	if exit.Failure != "missing" || exit.Result.WorkDone != 100*watt*2*second || exit.Result.OutputsAheadCount != 1 {
 		t.Errorf("exit = %v, expected a failure whose result has 2 s of work and one output ahead", exit)
+	}
+}
+
+func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startLimitedProgram()
+	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	h.put(task)
+	h.expectPower(0)
+	if reports := takeReports(h, (*pb.Report).GetStop); len(reports) > 0 {
+		t.Fatalf("reports = %v, expected none before the driver has suspended the job", reports)
+	}
+	h.elapse(second / 2)
+	takeReport(h, (*pb.Report).GetStop)
+	h.disconnect()
+	h.elapse(5 * second)
+	h.connect(task, object)
+	takeReport(h, (*pb.Report).GetStop)
+
+	h.notifyEnd()
+
+	if h.elapse(5 * second); len(takeReports(h, (*pb.Report).GetStop)) > 0 || len(takeReports(h, (*pb.Report).GetJobEnd)) == 0 {
+		t.Error("expected reports of the job's end, and none of a stop")
+	}
+}
+
+func TestWaitInACheckpointCallIsReportedAtGrowingIntervals(t *testing.T) {
+	h := newHarness(t)
+	h.startLimitedProgram()
+	h.elapse(2 * second)
+	h.cell.RequestCheckpoint(1, 1)
+	h.cell.Advance(h.now)
+
+	h.elapse(11 * second)
+
+	var waitTimes []int64
+	for _, report := range takeReports(h, (*pb.Report).GetCallWait) {
+		if waitTimes = append(waitTimes, report.WaitTime); report.WorkDone != 100*watt*2*second {
+			t.Errorf("work_done = %d, expected that of the 2 s before the call", report.WorkDone)
+		}
+	}
+	if expected := []int64{1_000, 2_000, 3_000, 4_500, 6_750, 10_125}; !slices.Equal(waitTimes, expected) {
+		t.Errorf("wait times = %v, expected %v", waitTimes, expected)
 	}
 }

@@ -15,6 +15,9 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 			l.cluster.Failf("P3: task %d may resume from the state %q with the outputs %q", task.Id, content.StateTree, content.ResultTree)
 		}
 	}
+	if task.PendingStop != nil && old.GetPendingStop() == nil {
+		l.cluster.counters["stops that await their cell"]++
+	}
 	if !old.GetHasJobEnded() {
 		return
 	}

@@ -1417,7 +1417,10 @@ type Task struct {
 	// Set in a pointer that copies another record, and after a transfer.
 	Ownership *Ownership `protobuf:"bytes,121,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	// The tasks to whose reserved windows the instance has yielded its footprint. Empty before version 3 of the directory.
-	EvictorIds    []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
+	EvictorIds []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
+	// The instance has lost its reservation, and is fenced or rejected once a StopReport confirms that its job has not ended.
+	// Only the reason and its quantities are set. Nil before version 3 of the directory.
+	PendingStop   *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,6 +1731,13 @@ func (x *Task) GetOwnership() *Ownership {
 func (x *Task) GetEvictorIds() []uint64 {
 	if x != nil {
 		return x.EvictorIds
+	}
+	return nil
+}
+
+func (x *Task) GetPendingStop() *Decision {
+	if x != nil {
+		return x.PendingStop
 	}
 	return nil
 }
@@ -3497,6 +3507,8 @@ type Agent struct {
 	EngineUnavailable string  `protobuf:"bytes,71,opt,name=engine_unavailable,json=engineUnavailable,proto3" json:"engine_unavailable,omitempty"`
 	// An agent of release 0.1.0 would resume a job from Task.checkpoint in spite of a later point.
 	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
+	// The agent answers Task.pending_stop.
+	ConfirmsStops bool `protobuf:"varint,110,opt,name=confirms_stops,json=confirmsStops,proto3" json:"confirms_stops,omitempty"`
 	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
 	ProtocolVersion uint32 `protobuf:"varint,90,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -3599,6 +3611,13 @@ func (x *Agent) GetEngineUnavailable() string {
 func (x *Agent) GetSupportsRecoveryPoints() bool {
 	if x != nil {
 		return x.SupportsRecoveryPoints
+	}
+	return false
+}
+
+func (x *Agent) GetConfirmsStops() bool {
+	if x != nil {
+		return x.ConfirmsStops
 	}
 	return false
 }
@@ -4539,7 +4558,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xef\v\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xaa\f\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4591,7 +4610,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ffinish_delay\x18x \x01(\x03R\vfinishDelay\x125\n" +
 	"\townership\x18y \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12 \n" +
 	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
-	"evictorIdsB\f\n" +
+	"evictorIds\x129\n" +
+	"\fpending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\vpendingStopB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -4768,7 +4788,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xaf\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd6\x03\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4780,7 +4800,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"sensorLost\x12,\n" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
-	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
+	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12%\n" +
+	"\x0econfirms_stops\x18n \x01(\bR\rconfirmsStops\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersionJ\x04\bd\x10e\"\xe6\a\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
@@ -4986,45 +5007,46 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	11, // 29: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
 	13, // 30: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	12, // 31: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	24, // 32: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 33: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	47, // 34: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	48, // 35: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	49, // 36: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 37: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	13, // 38: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	50, // 39: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 40: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 41: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	51, // 42: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	14, // 43: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	48, // 44: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 45: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 46: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 47: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 48: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 49: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 50: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 51: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 52: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 53: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	36, // 54: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 55: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 56: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 57: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 58: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 59: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 60: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 61: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 62: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	36, // 63: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 64: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 65: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	21, // 32: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
+	24, // 33: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 34: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	47, // 35: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	48, // 36: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	49, // 37: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 38: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	13, // 39: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	50, // 40: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 41: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 42: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	51, // 43: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	14, // 44: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	48, // 45: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 46: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 47: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 48: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 49: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 50: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 51: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 52: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 53: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 54: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	36, // 55: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 56: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 57: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 58: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 59: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 60: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 61: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 62: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 63: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	36, // 64: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 65: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 66: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

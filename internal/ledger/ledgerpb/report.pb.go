@@ -178,6 +178,8 @@ type Report struct {
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
+	//	*Report_Stop
+	//	*Report_CallWait
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +346,24 @@ func (x *Report) GetJobEnd() *JobEndReport {
 	return nil
 }
 
+func (x *Report) GetStop() *StopReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Stop); ok {
+			return x.Stop
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetCallWait() *CallWaitReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_CallWait); ok {
+			return x.CallWait
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -400,6 +420,14 @@ type Report_JobEnd struct {
 	JobEnd *JobEndReport `protobuf:"bytes,110,opt,name=job_end,json=jobEnd,proto3,oneof"`
 }
 
+type Report_Stop struct {
+	Stop *StopReport `protobuf:"bytes,111,opt,name=stop,proto3,oneof"`
+}
+
+type Report_CallWait struct {
+	CallWait *CallWaitReport `protobuf:"bytes,112,opt,name=call_wait,json=callWait,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -425,6 +453,10 @@ func (*Report_RestoreWait) isReport_Kind() {}
 func (*Report_MoveProgress) isReport_Kind() {}
 
 func (*Report_JobEnd) isReport_Kind() {}
+
+func (*Report_Stop) isReport_Kind() {}
+
+func (*Report_CallWait) isReport_Kind() {}
 
 // JobEndReport sets Task.has_job_ended. The ExitReport follows once the result is replicated.
 type JobEndReport struct {
@@ -471,6 +503,113 @@ func (x *JobEndReport) GetInstance() *Instance {
 	return nil
 }
 
+// StopReport answers Task.pending_stop: the instance has no power, and its job has not ended.
+type StopReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopReport) Reset() {
+	*x = StopReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopReport) ProtoMessage() {}
+
+func (x *StopReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopReport.ProtoReflect.Descriptor instead.
+func (*StopReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StopReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+// CallWaitReport states that a job has been waiting for the acknowledgement of its own checkpoint
+// for wait_time milliseconds. The next one follows within half of that time, or within a second.
+type CallWaitReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	WorkDone      int64                  `protobuf:"varint,2,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	WaitTime      int64                  `protobuf:"varint,3,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallWaitReport) Reset() {
+	*x = CallWaitReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallWaitReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallWaitReport) ProtoMessage() {}
+
+func (x *CallWaitReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallWaitReport.ProtoReflect.Descriptor instead.
+func (*CallWaitReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CallWaitReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *CallWaitReport) GetWorkDone() int64 {
+	if x != nil {
+		return x.WorkDone
+	}
+	return 0
+}
+
+func (x *CallWaitReport) GetWaitTime() int64 {
+	if x != nil {
+		return x.WaitTime
+	}
+	return 0
+}
+
 // RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
 // its resume point, or although it is to move. It is repeated while that holds. Without it, the instance may be running.
 type RestoreWaitReport struct {
@@ -482,7 +621,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +633,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +646,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -528,7 +667,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +679,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +692,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -576,7 +715,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +727,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +740,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -628,7 +767,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +779,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +792,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -677,7 +816,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +828,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +841,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -738,7 +877,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +889,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +902,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetCell() string {
@@ -803,7 +942,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +954,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +967,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -908,7 +1047,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1059,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1072,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1031,7 +1170,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1182,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1195,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1086,7 +1225,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1237,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1250,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1150,7 +1289,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1301,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1314,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1226,7 +1365,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1377,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1390,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1292,7 +1431,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1443,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1456,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1388,7 +1527,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1539,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1552,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1465,7 +1604,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1616,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1629,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1573,7 +1712,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1724,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1737,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -1632,7 +1771,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1783,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1796,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1728,7 +1867,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1879,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1892,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1789,7 +1928,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1940,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1953,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1845,7 +1984,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1996,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2009,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -1914,7 +2053,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaf\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1931,10 +2070,19 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
-	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEndB\x06\n" +
+	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12.\n" +
+	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stop\x12;\n" +
+	"\tcall_wait\x18p \x01(\v2\x1c.umbra.ledger.CallWaitReportH\x00R\bcallWaitB\x06\n" +
 	"\x04kind\"B\n" +
 	"\fJobEndReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"G\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"@\n" +
+	"\n" +
+	"StopReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"~\n" +
+	"\x0eCallWaitReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
+	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\x1b\n" +
+	"\twait_time\x18\x03 \x01(\x03R\bwaitTime\"G\n" +
 	"\x11RestoreWaitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
@@ -2064,97 +2212,103 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
 	(*JobEndReport)(nil),         // 3: umbra.ledger.JobEndReport
-	(*RestoreWaitReport)(nil),    // 4: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 5: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 6: umbra.ledger.UnpackingReport
-	(*SensorReport)(nil),         // 7: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 8: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 9: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 10: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 11: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 12: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 13: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 14: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 15: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 16: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 17: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 18: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 19: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 20: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 21: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 22: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 23: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 24: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 25: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 26: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 27: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 28: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 29: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 30: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 31: umbra.ledger.Amendment
-	(*Content)(nil),              // 32: umbra.ledger.Content
-	(*Replica)(nil),              // 33: umbra.ledger.Replica
+	(*StopReport)(nil),           // 4: umbra.ledger.StopReport
+	(*CallWaitReport)(nil),       // 5: umbra.ledger.CallWaitReport
+	(*RestoreWaitReport)(nil),    // 6: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 7: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 8: umbra.ledger.UnpackingReport
+	(*SensorReport)(nil),         // 9: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 10: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 11: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 12: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 13: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 14: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 15: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 16: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 17: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 18: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 19: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 20: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 21: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 22: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 23: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 24: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 25: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 26: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 27: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 28: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 29: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 31: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 32: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 33: umbra.ledger.Amendment
+	(*Content)(nil),              // 34: umbra.ledger.Content
+	(*Replica)(nil),              // 35: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	24, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	26, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	8,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	10, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	11, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	13, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	14, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	15, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	16, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	7,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	5,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	6,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	4,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	12, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	10, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	12, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	13, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	15, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	16, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	17, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	18, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	9,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	7,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	8,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	6,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	14, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
 	3,  // 14: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	1,  // 15: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 16: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 17: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 18: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 19: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	25, // 20: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	9,  // 21: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	26, // 22: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 23: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	25, // 24: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	9,  // 25: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	27, // 26: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	26, // 27: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 28: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 29: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	20, // 30: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	28, // 31: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	18, // 32: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	29, // 33: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	17, // 34: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	30, // 35: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	31, // 36: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	20, // 37: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	32, // 38: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	31, // 39: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	18, // 40: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	25, // 41: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	21, // 42: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	23, // 43: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	30, // 44: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	25, // 45: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	21, // 46: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	33, // 47: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	4,  // 15: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	5,  // 16: umbra.ledger.Report.call_wait:type_name -> umbra.ledger.CallWaitReport
+	1,  // 17: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 18: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 19: umbra.ledger.CallWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 20: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 22: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 23: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	27, // 24: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	11, // 25: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	28, // 26: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 27: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	27, // 28: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	11, // 29: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	29, // 30: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	28, // 31: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 32: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 33: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	22, // 34: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	30, // 35: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	20, // 36: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	31, // 37: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	19, // 38: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	32, // 39: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	33, // 40: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	22, // 41: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	34, // 42: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	33, // 43: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	20, // 44: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	27, // 45: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 46: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	25, // 47: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	32, // 48: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	27, // 49: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 50: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	35, // 51: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2177,6 +2331,8 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
+		(*Report_Stop)(nil),
+		(*Report_CallWait)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2184,7 +2340,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

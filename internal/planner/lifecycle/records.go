@@ -51,7 +51,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.NeededBy = task.NeededBy
 	next.RequeueCount = task.RequeueCount
 	next.RequeuedAt = task.RequeuedAt
-	next.HasJobEnded = task.HasJobEnded
+	next.HasJobEnded, next.PendingStop = task.HasJobEnded, task.PendingStop
 	next.EvictorIds = task.EvictorIds
 	return next
 }

@@ -54,12 +54,12 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 func FenceInstance(now int64, task *ledgerpb.Task) {
 	RewindProgress(now, task)
 	task.Epoch++
-	task.Move, task.HasJobEnded = nil, false
+	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, false
 }
 
-// RecordJobEnd sets HasJobEnded in task, a new record of a started task, and ends its move and its deferral.
+// RecordJobEnd sets HasJobEnded in task, a new record of a started task, and ends its move, its pending stop and its deferral.
 func RecordJobEnd(now int64, task *ledgerpb.Task) {
-	task.Move, task.HasJobEnded = nil, true
+	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, true
 	if !ledger.IsAccepting(task.Decision.Outcome) {
 		AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET}).Cell = task.Cell
 	}
@@ -91,7 +91,7 @@ func FinishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
 	task.Status = status
 	task.FinishedAt = now
 	task.Reservation = nil
-	task.Move, task.HasJobEnded = nil, false
+	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, false
 	if task.StartedAt == 0 {
 		task.Cell = ""
 	}

@@ -1,0 +1,61 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A fence or a rejection discards the result of a program whose JobEndReport is still in transit. So a program that
+// lacks power is stopped in two transactions. The first takes its reservation, which is all that a limit or a quota needs.
+// The second follows the cell's answer: a JobEndReport keeps the instance, and a StopReport ends it.
+// A cell that stays silent is lost, and a deferred task is rejected before its deadline without an answer.
+
+// requestStop begins that stop in task, a new record. It returns false, and changes nothing, if the caller must decide at once.
+func (p *Planner) requestStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
+	if !ledger.IsStarted(task) || task.Spec.Exec == nil || task.HasJobEnded || !p.committer.HasVersion3() || !p.state.Cell(task.Cell).Record.Agent.GetConfirmsStops() {
+		return false
+	}
+	if !ledger.IsAccepting(task.Decision.Outcome) && now >= task.Spec.Deadline-lifecycle.RejectionMargin {
+		return false
+	}
+	lifecycle.ReplaceProfile(now, task, nil)
+	task.Move, task.PendingStop = nil, &ledgerpb.Decision{}
+	setCause(task.PendingStop, cause)
+	return true
+}
+
+// deferOrStop is lifecycle.DeferOrReject, but rejects an instance only through a stop.
+func (p *Planner) deferOrStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
+	if len(task.Reservation) > 0 || now < lifecycle.ComputeExpiry(task) || !p.requestStop(now, task, cause) {
+		lifecycle.DeferOrReject(now, task, cause)
+	}
+}
+
+// completeStop commits the decision that awaited the report.
+func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.StopReport) *ledgerpb.Result {
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil || old.PendingStop == nil {
+		return cmp.Or(refusal, commit.EmptyResult)
+	}
+	task, stop := lifecycle.CopyTask(old), old.PendingStop
+	task.PendingStop = nil
+	p.decideStoppedTask(now, task, lifecycle.NewCause(stop.Reason, stop.Resource, stop.Requested, stop.Available), task.Spec.ForbidSuspension)
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// decideStoppedTask defers or rejects task, a new record of an instance without a reservation.
+func (p *Planner) decideStoppedTask(now int64, task *ledgerpb.Task, cause lifecycle.Cause, mustFence bool) {
+	if mustFence {
+		lifecycle.ReleaseCell(now, task)
+		p.trimExtension(task)
+	}
+	if now >= lifecycle.ComputeExpiry(task) {
+		p.rejectExpired(now, task, cause)
+	} else {
+		lifecycle.DecideTask(now, task, cause)
+	}
+}

@@ -1,0 +1,173 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newConfirmingDataPlane returns a data plane of two platforms whose agents answer pending stops.
+func newConfirmingDataPlane(t *testing.T) *dataPlane {
+	d := newDataPlane(t, 2, 2)
+	for _, cell := range []string{"p0-c0", "p0-c1", "p1-c0", "p1-c1"} {
+		d.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
+			Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, ConfirmsStops: true},
+		}}}, pb.Refusal_REFUSAL_NONE)
+	}
+	return d
+}
+
+// submitCritical submits a task for p0-c0 that must start at once.
+func (d *dataPlane) submitCritical(tenant string, power, memoryBytes int64) {
+	task := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: tenant, RequestId: "critical", Spec: &pb.Spec{
+		Power: power, MinPower: power, Heat: 9e4, Duration: hour, MaxDuration: hour, MaxAttempts: 1, Deadline: d.now + hour + second,
+		Priority: umbrav1.Priority_PRIORITY_CRITICAL, MemoryBytes: memoryBytes, Platforms: []string{"p0"}, Cells: []string{"p0-c0"},
+	}}}}, pb.Refusal_REFUSAL_NONE).Task
+	if !ledger.IsStarted(task) {
+		d.Fatalf("task = %v, expected it to start", task)
+	}
+}
+
+// submitStoppableProgram starts a program of 50 s that no cell but p0-c0 can run.
+func (d *dataPlane) submitStoppableProgram(slack int64, forbidsSuspension bool) uint64 {
+	d.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: "p0-c1"}}, pb.Refusal_REFUSAL_NONE)
+	return d.submit("p0-c0", asProgram(1), func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = 50*second, 50*second, d.now+50*second+slack
+		spec.ForbidSuspension, spec.Platforms, spec.MemoryBytes, spec.StateBytes = forbidsSuspension, []string{"p0"}, 3<<58, 1_000
+	})
+}
+
+func (d *dataPlane) reportStop(id uint64) {
+	report := &pb.StopReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Stop{Stop: report}}, pb.Refusal_REFUSAL_NONE)
+}
+
+func cutAllPower(d *dataPlane, _ uint64) { d.publishSafetyShare("p0-c0") }
+
+var stopCases = map[string]struct {
+	slack             int64
+	forbidsSuspension bool
+	disturb           func(d *dataPlane, id uint64)
+	expectedStatus    pb.Status
+}{
+	"cut without suspension": {hour, true, cutAllPower, pb.Status_STATUS_PENDING},
+	"cut near the deadline": {2 * second, false, func(d *dataPlane, id uint64) {
+		d.advance(49*second + second/2)
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Progress{Progress: &pb.ProgressReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}, Time: d.now}}}, pb.Refusal_REFUSAL_NONE)
+		cutAllPower(d, id)
+	}, pb.Status_STATUS_REJECTED},
+	"deferral expires": {2 * second, false, func(d *dataPlane, id uint64) {
+		cutAllPower(d, id)
+		d.advance(3 * second)
+	}, pb.Status_STATUS_REJECTED},
+	"reservation runs out": {second, false, func(d *dataPlane, id uint64) {
+		d.advance(10 * second)
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Progress{Progress: &pb.ProgressReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}, Time: d.now}}}, pb.Refusal_REFUSAL_NONE)
+		d.advance(41 * second)
+	}, pb.Status_STATUS_REJECTED},
+	"preemption for power": {hour, true, func(d *dataPlane, _ uint64) { d.submitCritical("other", 175e4, 0) }, pb.Status_STATUS_PENDING},
+	"preemption for quota": {hour, true, func(d *dataPlane, id uint64) {
+		tenant := d.state.Task(id).Tenant
+		d.execute(&pb.Command{Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{Tenant: tenant, RunningPower: 1e5}}}, pb.Refusal_REFUSAL_NONE)
+		d.submitCritical(tenant, 1e5, 0)
+	}, pb.Status_STATUS_PENDING},
+}
+
+func TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
+	for name, test := range stopCases {
+		t.Run(name, func(t *testing.T) {
+			d := newConfirmingDataPlane(t)
+			id := d.submitStoppableProgram(test.slack, test.forbidsSuspension)
+			test.disturb(d, id)
+			d.advance(2 * second)
+			if task := d.state.Task(id); !ledger.IsStarted(task) || task.Epoch != 1 || len(task.Reservation) > 0 {
+				t.Fatalf("task = %v, expected its first instance without a reservation", task)
+			}
+
+			d.reportJobEnd(id)
+			d.reportStop(id) // An earlier answer arrives late.
+
+			if d.advance(minute); !d.state.Task(id).GetHasJobEnded() {
+				t.Errorf("task = %v, expected it to await its result", d.state.Task(id))
+			}
+		})
+	}
+}
+
+func TestConfirmedStopEndsTheInstance(t *testing.T) {
+	for name, test := range stopCases {
+		t.Run(name, func(t *testing.T) {
+			d := newConfirmingDataPlane(t)
+			id := d.submitStoppableProgram(test.slack, test.forbidsSuspension)
+			test.disturb(d, id)
+			expectedReason := d.state.Task(id).GetPendingStop().GetReason()
+			d.planner.TakeChanges()
+
+			d.reportStop(id)
+
+			task := d.planner.TakeChanges()[0].Transaction.Tasks[0]
+			if task.Status != test.expectedStatus || task.PendingStop != nil || task.Status == pb.Status_STATUS_PENDING && task.Decision.Reason != expectedReason {
+				t.Errorf("task = %v, expected status=%v and reason=%v", task, test.expectedStatus, expectedReason)
+			}
+		})
+	}
+}
+
+func TestJobThatForbidsSuspensionDoesNotResumeFromAPendingStop(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(hour, true)
+	cutAllPower(d, id)
+
+	d.publish("p0-c0", false)
+	d.advance(minute)
+
+	if task := d.state.Task(id); task.PendingStop == nil || len(task.Reservation) > 0 {
+		t.Fatalf("task = %v, expected a pending stop and no reservation", task)
+	}
+	if d.reportStop(id); !ledger.IsStarted(d.state.Task(id)) || d.state.Task(id).Epoch != 3 {
+		t.Errorf("task = %v, expected a new instance", d.state.Task(id))
+	}
+}
+
+func TestStopOnSilentCellEndsWithoutAnAnswer(t *testing.T) {
+	t.Run("the cell is lost", func(t *testing.T) {
+		d := newConfirmingDataPlane(t)
+		id := d.submitStoppableProgram(hour, true)
+		d.silent["p0-c0"] = true
+		cutAllPower(d, id)
+
+		if d.advance(9 * second); ledger.IsStarted(d.state.Task(id)) {
+			t.Errorf("task = %v, expected no instance", d.state.Task(id))
+		}
+	})
+	t.Run("a deferral nears its deadline", func(t *testing.T) {
+		d := newConfirmingDataPlane(t)
+		id := d.submitStoppableProgram(10*second, false)
+		d.silencePlatform("p0")
+		cutAllPower(d, id)
+
+		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
+			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
+		}
+		if d.advance(second); d.state.Task(id) != nil {
+			t.Errorf("task = %v, expected a rejection 3 s before its deadline", d.state.Task(id))
+		}
+	})
+}
+
+func TestEvictionThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(hour, false)
+
+	d.submitCritical("other", 1e5, 3<<58)
+
+	var err error
+	if task := d.state.Task(id); task.Epoch != 1 {
+		err = fmt.Errorf("epoch = %d, expected 1 until the cell has answered", task.Epoch)
+	}
+	require.ExpectedFailure(t, "eviction-overtakes-job-end", err)
+}
