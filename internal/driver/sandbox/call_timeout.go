@@ -20,6 +20,36 @@ type callTimeout struct {
 	excludesStops bool
 }
 
+// recordStop precedes the resumption of a thread that stopped at stoppedAt.
+func (t *callTimeout) recordStop(stoppedAt time.Duration) {
+	if t.excludesStops {
+		t.deadline += readMonotonicClock() - stoppedAt
+	}
+}
+
+// deductStop takes a call that the kernel will restart. If that is a select, pselect6 or ppoll, the kernel has
+// stored its remaining time in the job's memory, and this subtracts the duration of the stop from that.
+func (c systemCall) deductStop(threadID int, duration time.Duration) {
+	address, unit := c.arguments[4], time.Nanosecond
+	switch c.number {
+	case amd64Select:
+		unit = time.Microsecond
+	case unix.SYS_PSELECT6:
+	case unix.SYS_PPOLL:
+		address = c.arguments[2]
+	default:
+		return
+	}
+	if address == 0 {
+		return
+	}
+	words := readWords(threadID, address, 2)
+	if remaining := convertTimeout(words[0], words[1]*uint64(unit)); remaining > 0 && words[0] < maxTimeoutSeconds {
+		remaining = max(0, remaining-duration)
+		writeWords(threadID, address, uint64(remaining/time.Second), uint64(remaining%time.Second/unit))
+	}
+}
+
 // findTimeout takes a call that has returned EINTR, and began no later than startedAt. The timeout is nil if the call has none.
 func (c systemCall) findTimeout(threadID int, startedAt time.Duration) (timeout *callTimeout, isRepeatable bool) {
 	readTimespec := func(address uint64, result int64) *callTimeout {

@@ -108,29 +108,37 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 }
 
 // resumeThread detaches from a stopped thread, unless a call of the thread must be completed first.
-func (c continuations) resumeThread(threadID int, stop threadStop, sampler *sleepSampler) {
+func (c continuations) resumeThread(threadID int, stop threadStop, sampler *sleepSampler, waits *repeatedWaits) {
 	if c[threadID] == nil && !stop.isResultFinal && !hasHandler(threadID, stop.signal) {
-		c.continueCall(threadID, stop, sampler)
+		c.continueCall(threadID, stop, sampler, waits)
 	}
+	waits.recordResumption(threadID, stop.stoppedAt)
 	request := unix.PTRACE_DETACH
 	if pending := c[threadID]; pending != nil {
 		request = unix.PTRACE_SYSCALL
-		if pending.timeout != nil && pending.timeout.excludesStops {
-			pending.timeout.deadline += readMonotonicClock() - stop.stoppedAt
+		if pending.timeout != nil {
+			pending.timeout.recordStop(stop.stoppedAt)
 		}
 	}
 	_ = callPtrace(request, threadID, uintptr(stop.signal)) // fails only if the thread was killed
 }
 
 // continueCall undoes the interruption of a stopped thread's system call, where the kernel does not.
-func (c continuations) continueCall(threadID int, stop threadStop, sampler *sleepSampler) {
+func (c continuations) continueCall(threadID int, stop threadStop, sampler *sleepSampler, waits *repeatedWaits) {
 	var registers unix.PtraceRegs
 	err := unix.PtraceGetRegs(threadID, &registers)
 	call, result, isReturning := decodeCall(&registers)
+	repeatedTimeout := waits.findTimeout(threadID, &registers)
+	if repeatedTimeout != nil && isReturning && result != restartUnlessHandled {
+		stop.timeout, stop.hasTransferred = repeatedTimeout, result > 0
+		delete(waits.byThreadID, threadID)
+	}
 	pending := continuation{registers: registers, remainder: remainder{systemCall: call}, timeout: stop.timeout}
 	var exists bool
 	switch {
 	case err != nil || !isReturning:
+	case result == restartUnlessHandled:
+		call.deductStop(threadID, readMonotonicClock()-stop.stoppedAt)
 	case result > 0:
 		pending.remainder, exists = call.findRemainder(threadID, uint64(result))
 		if exists && (pending.timeout == nil || stop.hasTransferred && pending.remainder.restartsTimeout(threadID)) {
@@ -147,8 +155,10 @@ func (c continuations) continueCall(threadID int, stop threadStop, sampler *slee
 		return
 	case result < 0 && pending.timeout == nil:
 		setCallResult(&registers, restartUnlessHandled)
+	case result < 0 && repeatedTimeout != nil && stop.stoppedAt >= repeatedTimeout.deadline:
+		setCallResult(&registers, repeatedTimeout.result)
 	case result < 0 && sumFields(getThreadDirectory(threadID)+"/status", "Threads") > 1:
-		return // The kernel discards no ignored signal of a traced thread, and may interrupt another thread's write for it.
+		waits.repeatCall(threadID, &registers, pending.timeout)
 	default:
 		c[threadID] = new(pending)
 		injectCall(&registers, pending.remainder.systemCall)

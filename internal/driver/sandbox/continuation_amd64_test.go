@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -78,6 +77,20 @@ check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_S
 	}
 }
 
+// runWithAndWithoutThreads runs test with source, and again with a second thread, which blocks every signal.
+func runWithAndWithoutThreads(t *testing.T, name, source string, test func(t *testing.T, source string)) {
+	for suffix, prefix := range map[string]string{"": "", " with threads": `
+mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+`} {
+		t.Run(name+suffix, func(t *testing.T) {
+			t.Parallel()
+			test(t, prefix+source)
+		})
+	}
+}
+
 func TestPauseDoesNotEndAWaitWithATimeout(t *testing.T) {
 	for name, source := range map[string]string{
 		"epoll_wait": `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
@@ -96,22 +109,8 @@ check_wait(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach())
 check_wait(lambda: (libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), ctypes.get_errno()), (-1, errno.EINTR),
     lambda: os.kill(PID, signal.SIGUSR1))`,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			pauseBlockedProgram(t, source).requireSuccess()
-		})
+		runWithAndWithoutThreads(t, name, source, func(t *testing.T, source string) { pauseBlockedProgram(t, source).requireSuccess() })
 	}
-}
-
-func TestPauseDoesNotEndATimedWaitOfOneOfSeveralThreads(t *testing.T) {
-	p := pauseBlockedProgram(t, `poller = select.epoll(); poller.register(reader, select.EPOLLIN)
-check_call(lambda: print("result", libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000)), None, lambda: os.write(writer, b"x"))`)
-	p.requireSuccess()
-	var violation error
-	if output := p.readOutput(); !strings.Contains(output, "result 1") {
-		violation = fmt.Errorf("output = %q, expected one event", output)
-	}
-	require.ExpectedFailure(t, "pause-ends-timed-waits", violation)
 }
 
 func TestContinuedTransferLeavesAConnectionResetToTheNextCall(t *testing.T) {
@@ -156,11 +155,10 @@ func TestWaitTimesOutAlthoughItIsPausedRepeatedly(t *testing.T) {
 		"recv":         `(libc.recv(left.fileno(), ctypes.create_string_buffer(1), 1, 0), ctypes.get_errno()) == (-1, errno.EAGAIN)`,
 		"send":         `0 < left.send(DATA) < len(DATA)`,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := startProgram(t, blockingPrelude+`set_timeouts(left, 1); signal.alarm(120); started_at = time.monotonic()
+		runWithAndWithoutThreads(t, name, `set_timeouts(left, 1); signal.alarm(120); started_at = time.monotonic()
 assert `+assertion+`
-assert time.monotonic() - started_at > 0.9`, 1<<30, 1<<20)
+assert time.monotonic() - started_at > 0.9`, func(t *testing.T, source string) {
+			p := startProgram(t, blockingPrelude+source, 1<<30, 1<<20)
 			p.SetShare(0.5)
 			p.requireSuccess()
 		})

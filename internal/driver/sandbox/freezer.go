@@ -28,9 +28,12 @@ type freezer struct {
 	isFrozen bool
 	// isQuiescent is set once no thread of the frozen job can run.
 	isQuiescent bool
+	// hasOverdueWait is set from when a repeated wait needs a stop until the next thaw.
+	hasOverdueWait bool
 	// stops holds each thread that has reported its stop.
 	stops             map[int]threadStop
 	continuations     continuations
+	waits             repeatedWaits
 	sampler           sleepSampler
 	untracedScanCount int
 	// vforkSeenAt holds when each thread was first found asleep in vfork.
@@ -74,7 +77,7 @@ func (f *freezer) thaw() {
 	if f.continuations == nil {
 		f.continuations = continuations{}
 	}
-	*f = freezer{stops: f.stops, continuations: f.continuations, sampler: f.sampler}
+	*f = freezer{stops: f.stops, continuations: f.continuations, waits: f.waits, sampler: f.sampler}
 	if len(f.stops) == 0 {
 		return
 	}
@@ -107,7 +110,7 @@ func (f *freezer) thaw() {
 
 func (f *freezer) resumeThread(threadID int) {
 	if stop, isStopped := f.stops[threadID]; isStopped {
-		f.continuations.resumeThread(threadID, stop, &f.sampler)
+		f.continuations.resumeThread(threadID, stop, &f.sampler, &f.waits)
 		delete(f.stops, threadID)
 	}
 }
@@ -125,7 +128,9 @@ func (f *freezer) advanceThreads() time.Duration {
 	if len(f.stops) > 0 {
 		return freezePollInterval
 	}
-	return delay
+	var waitDelay time.Duration
+	f.hasOverdueWait, waitDelay = f.waits.checkDeadlines()
+	return min(delay, waitDelay)
 }
 
 // recordStop takes the wait status of a traced thread that has stopped.

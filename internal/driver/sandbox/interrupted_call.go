@@ -20,6 +20,7 @@ const (
 	// memoryDeviceMajor is the major number of /dev/zero, /dev/full, /dev/random and /dev/urandom.
 	memoryDeviceMajor = 1
 	amd64EpollWait    = 232
+	amd64Select       = 23
 	receiveModeFlags  = unix.MSG_WAITALL | unix.MSG_PEEK | unix.MSG_OOB | unix.MSG_ERRQUEUE
 	// messageVectorOffset is that of msg_iov in struct msghdr. msg_iovlen, msg_control and msg_controllen follow it.
 	messageVectorOffset = 16
@@ -167,6 +168,11 @@ func readWords(threadID int, address, count uint64) []uint64 {
 		words[index] = binary.NativeEndian.Uint64(data[index*wordBytes:])
 	}
 	return words
+}
+
+func writeWords(threadID int, address uint64, words ...uint64) {
+	data, _ := binary.Append(nil, binary.NativeEndian, words)    // fails only for a type of variable size
+	_, _ = unix.PtracePokeData(threadID, uintptr(address), data) // fails only if the job has unmapped the words
 }
 
 // readCount returns a 32-bit count in a thread's memory. Both supported architectures are little-endian.

@@ -12,6 +12,10 @@ func decodeCall(*unix.PtraceRegs) (call systemCall, result int64, isReturning bo
 
 func setCallResult(*unix.PtraceRegs, int64) {}
 
+func setCallTag(*unix.PtraceRegs, int32) {}
+
+func getCallTag(*unix.PtraceRegs) int32 { return 0 }
+
 func injectCall(*unix.PtraceRegs, systemCall) {}
 
 func getScratchAddress(*unix.PtraceRegs) uint64 { return 0 }

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,20 +10,27 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
+// Each call stores its remaining time, which the pause must have reduced, and by no more than the time that has passed.
 func TestTimeoutOfSelectCountsAPause(t *testing.T) {
-	p := startProgram(t, blockingPrelude+`
-timeout, descriptors, started_at = (ctypes.c_long * 2)(600, 0), ctypes.c_long(1 << reader), time.monotonic()
-check_call(lambda: libc.select(reader + 1, ctypes.byref(descriptors), None, None, timeout), 1, lambda: os.write(writer, b"x"))
-print("is late:", time.monotonic() - started_at + timeout[0] + timeout[1] / 1e6 > 600.4)`, 1<<30, 1<<20)
-	require.WaitUntil(t, "the call blocks", func() bool { return strings.Contains(p.readOutput(), "blocked") || p.HasFailed() })
-	p.pause()
-	time.Sleep(500 * time.Millisecond)
-	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
-	p.Resume()
-	p.requireSuccess()
-	var violation error
-	if output := p.readOutput(); strings.Contains(output, "is late: True") {
-		violation = fmt.Errorf("output = %q, expected an unchanged deadline", output)
+	for name, source := range map[string]string{
+		"select":   `UNIT, arguments = 1e-6, (23, reader + 1, descriptors, None, None, timeout)`,
+		"pselect6": `UNIT, arguments = 1e-9, (270, reader + 1, descriptors, None, None, timeout, None)`,
+		"ppoll":    `UNIT, arguments = 1e-9, (271, (ctypes.c_int * 2)(reader, select.POLLIN), 1, timeout, None, 8)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startProgram(t, blockingPrelude+`
+timeout, descriptors, started_at = (ctypes.c_long * 2)(600, 0), (ctypes.c_long * 1)(1 << reader), time.monotonic()
+`+source+`
+check_call(lambda: libc.syscall(*arguments), 1, lambda: os.write(writer, b"x"))
+counted = 600 - timeout[0] - timeout[1] * UNIT
+assert 0.9 < counted < time.monotonic() - started_at, counted`, 1<<30, 1<<20)
+			require.WaitUntil(t, "the call blocks", func() bool { return strings.Contains(p.readOutput(), "blocked") || p.HasFailed() })
+			p.pause()
+			time.Sleep(time.Second)
+			require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
+			p.Resume()
+			p.requireSuccess()
+		})
 	}
-	require.ExpectedFailure(t, "pause-prolongs-select", violation)
 }

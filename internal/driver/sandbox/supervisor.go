@@ -203,6 +203,12 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 		}
 		s.startedAt = time.Now()
 	}
+	// If only the waiting thread stopped, the kernel would give its signals to the others.
+	if s.freezer.hasOverdueWait {
+		if delay, exit := s.stopJob(); exit != nil || !s.freezer.isQuiescent {
+			return delay, exit
+		}
+	}
 	hasBudget, budgetDelay := s.checkBudget()
 	elapsed := time.Since(s.startedAt) % throttlePeriod
 	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
