@@ -226,6 +226,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain refuses a cell on which the job could start | [bug-move-needs-more-unpacked-storage](bug-move-needs-more-unpacked-storage.md) |
 | An outage lost a quota share that was between two shards | [bug-outage-loses-quota-share](bug-outage-loses-quota-share.md) |
 | An overrunning job was fenced without its signal or a save | [bug-overrun-fenced-without-save](bug-overrun-fenced-without-save.md) |
+| A pause ended the timed waits of a process with threads | [bug-pause-ends-timed-waits](bug-pause-ends-timed-waits.md) |
+| A pause prolonged the timeout of select | [bug-pause-prolongs-select](bug-pause-prolongs-select.md) |
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
 | A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
 | A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |

@@ -6,6 +6,6 @@
 
 **Fix.** With `15-poll-deadlines.patch` they continue like other paused calls, with their deadline. Images keep their format.
 
-Outside process mode, Linux restarts `select`, `pselect` and `ppoll` in the same way. That is open, and no fix was tried: the freezer would have to shorten the timeout in the job's memory.
+Outside process mode, Linux restarts `select`, `pselect` and `ppoll` in the same way. That has [its own fix](bug-pause-prolongs-select.md).
 
-**Test.** `TestTimeoutsInTheEngineCountAPause`. `TestTimeoutOfSelectCountsAPause` is an expected failure.
+**Test.** `TestTimeoutsInTheEngineCountAPause`.

@@ -26,7 +26,7 @@ For the rest no fix is possible after the stop: the kernel has overwritten the b
 | --- | --- | --- |
 | A job hung in `execve`, and escaped its power limit. | The call waits until its traced threads are reaped, while their tracer waited for its lock in `PTRACE_SEIZE`. | Another thread reaps. `TestExecCompletesWhileOtherThreadsContinueTheirCalls` |
 | A reset connection looked like the end of its data. | The remainder consumed the socket's error. | It first waits with `ppoll`. `TestContinuedTransferLeavesAConnectionResetToTheNextCall` |
-| An ignored `SIGCHLD` shortened another thread's write. | The kernel queues such a signal for a traced thread, and may wake any thread for it. | Undone for a process with several threads, whose timed waits return `EINTR` again: event loops expect that. It remains possible while one thread continues a transfer and another begins one. Tracing every call of every thread would prevent it. |
+| An ignored `SIGCHLD` shortened another thread's write. | The kernel queues such a signal for a traced thread, and may wake any thread for it. | Undone for a process with several threads, whose timed waits now [restart untraced](bug-pause-ends-timed-waits.md). It remains possible while one thread continues a transfer and another begins one. Tracing every call of every thread would prevent it. |
 
 **Test.** `TestPauseDoesNotShortenABlockedCall`, `TestPausesDoNotChangeTheDataOfABusyJob`, `TestPauseDoesNotEndAWaitWithATimeout`, `TestWaitTimesOutAlthoughItIsPausedRepeatedly` and `TestPauseDoesNotShortenAMessageCall`.
-`TestPauseDoesNotSplitAMessageWithDescriptors` and `TestPauseDoesNotEndATimedWaitOfOneOfSeveralThreads` are expected failures.
+`TestPauseDoesNotSplitAMessageWithDescriptors` is an expected failure.

@@ -16,5 +16,7 @@ A private copy of each input would also work, but costs its size in time and sto
 
 **Still shared** are the locks on devices, on `/etc/ld.so.cache`, `/etc/resolv.conf` and the `umbra` program, and in a system directory with a mount of the host below it, for which the kernel refuses an overlay in a user namespace.
 A sandbox cannot have a device inode of its own. In a user namespace `mknod` and an overlay of `/dev` were refused, and an overlay omitted a device that was mounted into its layer.
+An attempt for the regular files mounted each from an overlay of its directory, or from a copy of up to 1 MiB where the kernel refused that. It hid their locks and passed the driver's tests, but was not kept:
+a copy of `/etc/resolv.conf` misses the host's later writes, which is worse than a shared lock, and the devices stay shared.
 
 **Tests.** `TestInputsOnARunningCluster` in `agent/inputs`: `times`, `long path`, and `locks and change times`.

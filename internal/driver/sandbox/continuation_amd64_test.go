@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -206,13 +205,6 @@ func pauseBlockedProgram(t *testing.T, source string) testProgram {
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "go"), nil, 0o644))
 	return p
-}
-
-// pauseAndResume leaves the job time to run afterwards. The supervisor may merge a pause into one that directly precedes it.
-func (p testProgram) pauseAndResume() {
-	p.pause()
-	p.Resume()
-	time.Sleep(time.Millisecond)
 }
 
 func TestPausesDoNotChangeTheDataOfABusyJob(t *testing.T) {

@@ -26,6 +26,13 @@ while True:
     alarms.clear()
 `
 
+// pauseAndResume leaves the job time to run afterwards. The supervisor may merge a pause into one that directly precedes it.
+func (p testProgram) pauseAndResume() {
+	p.pause()
+	p.Resume()
+	time.Sleep(time.Millisecond)
+}
+
 func startUntilReady(t *testing.T, source string) testProgram {
 	p := startProgram(t, source, 1<<30, 1<<20)
 	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") || p.HasFailed() })
