@@ -215,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
 | Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
+| A new leader left a quota share unused | [bug-failover-strands-quota-share](bug-failover-strands-quota-share.md) |
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
 | A job lost its FIFO when it left process mode | [bug-fifo-lost-with-image](bug-fifo-lost-with-image.md) |
 | The specs of finished tasks stayed in memory | [bug-finished-specs-stay-in-memory](bug-finished-specs-stay-in-memory.md) |
@@ -222,6 +223,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
 | A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |
+| A shard without a share admits a task of 1 mW | [bug-least-share-admits-a-milliwatt](bug-least-share-admits-a-milliwatt.md) |
 | A quota deadlocked for want of 1 mW | [bug-least-share-deadlocks-quota](bug-least-share-deadlocks-quota.md) |
 | A drain refuses a cell on which the job could start | [bug-move-needs-more-unpacked-storage](bug-move-needs-more-unpacked-storage.md) |
 | An outage lost a quota share that was between two shards | [bug-outage-loses-quota-share](bug-outage-loses-quota-share.md) |

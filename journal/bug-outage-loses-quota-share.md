@@ -8,6 +8,6 @@
 
 **Fix.** The escrow remembers the most that each shard can use, and the available shards divide the total less that of the others. Summing what they hold instead would exceed a total that has been lowered.
 
-**Cost.** One record in memory for each tenant with shares and each shard. A new leader of shard 0 lacks those of a dead shard, and leaves such a share unused until it returns. That is the known issue `failover-strands-quota-share`. No fix was attempted: it needs the bounds stored on shard 0 before each raise.
+**Cost.** One record for each tenant with shares and each shard. See also [bug-failover-strands-quota-share](bug-failover-strands-quota-share.md).
 
 **Test.** `quota.TestOutageLeavesTheOtherShardsWhatTheDeadOneCannotUse`.

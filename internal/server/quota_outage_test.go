@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
@@ -30,6 +32,29 @@ func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
 		require.Value(c.nodes["s0"].server.shards.Execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: registration}}))
 		accounts := require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2))
 		return accounts[0].Share.RunningPower == 500e3 && accounts[1].Share.RunningPower == 100e3
+	})
+}
+
+func TestNewLeaderRecoversTheShareInTransitToADeadShard(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+	c.joinServer("s1")
+	c.addShard(2, []string{"s1"}, "p4")
+	require.WaitUntil(t, "the directory has version 3", c.nodes["s0"].server.hasVersion3)
+	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
+	c.killServer("s1")
+	server := c.nodes["s0"].server
+	// The leader has lowered a share for a waiter of the dead shard.
+	lowered := proto.CloneOf(require.Value(server.escrow.ReadAccounts(ctx, testTenant, 1))[0].Share)
+	lowered.RunningPower = 100e3
+	require.Value(server.shards.Execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: lowered}}))
+	c.killServer("s0")
+
+	c.startServer("s0")
+
+	require.WaitUntil(t, "the available shards have 600 W", func() bool {
+		accounts, err := c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2)
+		return err == nil && accounts[0].Share.RunningPower+accounts[1].Share.RunningPower == 600e3
 	})
 }
 

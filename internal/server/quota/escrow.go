@@ -57,7 +57,7 @@ type Escrow struct {
 	mutex sync.Mutex
 	// remaining holds the totals that the rotation of ReconcileShards has yet to visit.
 	remaining []*ledgerpb.Quota
-	// mutex guards outage.budgets and outage.usageBounds.
+	// mutex guards outage.budgets.
 	outage outage
 }
 
@@ -147,6 +147,11 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 	}
 	isDefault = true
 	for _, isRaising := range []bool{false, true} {
+		boundSettings, err := e.readBoundSettings(ctx, tenant, shardCount)
+		if err != nil {
+			return false, err
+		}
+		bounds := decodeUsageBounds(boundSettings, shardCount)
 		accounts, own, err := e.readEscrow(ctx, tenant, shards)
 		if err != nil {
 			return false, err
@@ -162,14 +167,17 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		if len(shards) < int(shardCount) {
-			if total, isDefault = e.outage.limitTotal(total, accounts, shards, shardCount), false; total == nil {
+			if total, isDefault = e.outage.limitTotal(total, accounts, shards, bounds), false; total == nil {
 				return false, nil
 			}
 		} else {
 			delete(e.outage.budgets, tenant)
 		}
 		shares := computeShares(total, accounts, isRaising)
-		e.outage.recordUsageBounds(shards, accounts, shares)
+		bounds.recordShares(shards, accounts, shares)
+		if err := e.storeUsageBounds(ctx, boundSettings, bounds); err != nil {
+			return false, err
+		}
 		granted, mustYield := grantCriticalClaims(total, accounts)
 		if err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
@@ -211,10 +219,16 @@ func isIdle(position Account) bool {
 
 // releaseShares returns a tenant whose shares are even to the default. The caller is within RunChange.
 func (e *Escrow) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
-	delete(e.outage.usageBounds, tenant)
+	boundSettings, err := e.readBoundSettings(ctx, tenant, shardCount)
+	if err != nil {
+		return err
+	}
 	accounts, own, err := e.readEscrow(ctx, tenant, listShards(shardCount))
 	empty := &ledgerpb.Quota{Tenant: tenant}
 	if err != nil || !proto.Equal(own, empty) {
+		return err
+	}
+	if err := e.storeUsageBounds(ctx, boundSettings, make(usageBounds, shardCount)); err != nil {
 		return err
 	}
 	if err := shardclient.ForEachShard(shardCount, func(shard uint32) error { return e.setShare(ctx, shard, accounts[shard], empty) }); err != nil {

@@ -19,8 +19,6 @@ type outage struct {
 	lastRoundTime   time.Time
 	// budgets holds, by tenant, the first sum of the available shards' shares. A later sum lacks what is on its way between two.
 	budgets map[string]*ledgerpb.Quota
-	// usageBounds holds, by tenant and shard, the most that the shard can use after this leader's last change of its share.
-	usageBounds map[string]map[uint32]*ledgerpb.Quota
 }
 
 func listShards(shardCount uint32) (shards []uint32) {
@@ -30,50 +28,15 @@ func listShards(shardCount uint32) (shards []uint32) {
 	return shards
 }
 
-// beginRound forgets everything unless the round continues the last one, and the budgets if the available shards have changed.
+// beginRound forgets the budgets unless the round continues the last one, with the same available shards.
 func (o *outage) beginRound(availableShards []uint32) {
-	if o.availableShards == nil || time.Since(o.lastRoundTime) > maxRoundGap {
-		o.availableShards, o.usageBounds = nil, map[string]map[uint32]*ledgerpb.Quota{}
-	}
-	if !slices.Equal(availableShards, o.availableShards) {
+	if time.Since(o.lastRoundTime) > maxRoundGap || !slices.Equal(availableShards, o.availableShards) {
 		o.availableShards, o.budgets = availableShards, map[string]*ledgerpb.Quota{}
 	}
 }
 
-// recordUsageBounds observes that shards, which have accounts, are about to get shares. A write may fail, so the present share counts too.
-func (o *outage) recordUsageBounds(shards []uint32, accounts []Account, shares []*ledgerpb.Quota) {
-	if o.usageBounds == nil {
-		return
-	}
-	tenant := shares[0].Tenant
-	if o.usageBounds[tenant] == nil {
-		o.usageBounds[tenant] = map[uint32]*ledgerpb.Quota{}
-	}
-	for position, account := range accounts {
-		bound := &ledgerpb.Quota{}
-		for index, amount := range listDimensions(bound) {
-			*amount = max(*listDimensions(account.Held)[index], cmp.Or(*listDimensions(account.Share)[index], maxAmount), cmp.Or(*listDimensions(shares[position])[index], maxAmount))
-		}
-		o.usageBounds[tenant][shards[position]] = bound
-	}
-}
-
-// computeRemainder returns the part of limit, the tenant's total in one dimension, that no shard outside availableShards can use. It is 0 if that is unknown.
-func (o *outage) computeRemainder(tenant string, dimension int, limit int64, availableShards []uint32, shardCount uint32) int64 {
-	for shard := range shardCount {
-		switch bound := o.usageBounds[tenant][shard]; {
-		case slices.Contains(availableShards, shard):
-		case bound == nil:
-			return 0
-		default:
-			limit = max(0, limit-*listDimensions(bound)[dimension])
-		}
-	}
-	return limit
-}
-
 // limitTotal returns the part of total that accounts, those of the available shards, may divide. It is nil if they may have no task.
-func (o *outage) limitTotal(total *ledgerpb.Quota, accounts []Account, availableShards []uint32, shardCount uint32) *ledgerpb.Quota {
+func (o *outage) limitTotal(total *ledgerpb.Quota, accounts []Account, availableShards []uint32, bounds usageBounds) *ledgerpb.Quota {
 	limited, budget := proto.CloneOf(total), cmp.Or(o.budgets[total.Tenant], &ledgerpb.Quota{})
 	o.budgets[total.Tenant] = budget
 	for index, limit := range listDimensions(limited) {
@@ -84,11 +47,11 @@ func (o *outage) limitTotal(total *ledgerpb.Quota, accounts []Account, available
 		if *amount == 0 {
 			for _, account := range accounts {
 				// A shard has no share of a limit that was set during the outage.
-				share := cmp.Or(*listDimensions(account.Share)[index], *limit/int64(shardCount))
+				share := cmp.Or(*listDimensions(account.Share)[index], *limit/int64(len(bounds)))
 				*amount = min(*amount+min(max(0, share), maxAmount), maxAmount)
 			}
 		}
-		if *limit = max(min(*limit, *amount), o.computeRemainder(total.Tenant, index, *limit, availableShards, shardCount)); *limit == 0 {
+		if *limit = max(min(*limit, *amount), bounds.computeRemainder(index, *limit, availableShards)); *limit == 0 {
 			return nil
 		}
 	}

@@ -1,10 +1,13 @@
 package quota
 
 import (
+	"fmt"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -33,4 +36,17 @@ func TestEscrowNeverPromisesMoreThanTheTotal(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestShardWithoutAShareAdmitsNoTask(t *testing.T) {
+	total := &ledgerpb.Quota{Tenant: "tenant", RunningPower: 1000}
+	shares := computeShares(total, []Account{newPowerAccount(1000, 1000), newPowerAccount(1, 0)}, true)
+
+	account := measureAccount(t, total, shares[1].RunningPower, 1, umbrav1.Priority_PRIORITY_STANDARD)
+
+	var err error
+	if heldPower := account.Held.RunningPower; heldPower != 0 {
+		err = fmt.Errorf("shard 1 holds running_power=%d while shard 0 holds the total, expected 0", heldPower)
+	}
+	require.ExpectedFailure(t, "least-share-admits-a-milliwatt", err)
 }
