@@ -14,7 +14,8 @@ import (
 const maxUnpackedBytes = 1 << 56
 
 // reserveUnpackedBytes adds the size that a cell has measured to the footprint of a task. If the cell lacks that storage, the task
-// waits for its whole footprint like any other. It releases an empty object meanwhile, or else such tasks could wait for each other's storage.
+// waits for its whole footprint like any other. It releases the replicas of an empty object meanwhile, or else such tasks could wait
+// for each other's storage. The object stays, because it names the logs of earlier instances.
 func (p *Planner) reserveUnpackedBytes(now int64, cellName string, report *ledgerpb.UnpackingReport) *ledgerpb.Result {
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil || report.UnpackedBytes <= old.Spec.UnpackedBytes {
@@ -36,12 +37,12 @@ func (p *Planner) reserveUnpackedBytes(now int64, cellName string, report *ledge
 		object := p.state.Object(task.Id)
 		hasSavedState := object.GetContent() != nil || len(ledger.GetPoints(task)) > 0
 		if hasSavedState && old.Spec.UnpackedBytes == 0 {
-			// The task cannot release its object, so it keeps the terms on which an earlier release admitted it.
+			// The task cannot release its replicas, so it keeps the terms on which an earlier release admitted it.
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "task %d has run without unpacked_bytes, and continues so", task.Id)
 		}
 		lifecycle.ReleaseCell(now, task)
 		if object != nil && !hasSavedState {
-			p.replicas.IncludeObject(transaction, task).Deleted = true
+			p.replicas.IncludeObject(transaction, task).Replicas = nil
 		}
 		if !p.rejectOversized(now, task) {
 			lifecycle.DeferOrReject(now, task, cause)

@@ -145,10 +145,12 @@ func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *led
 	m.choosePartner(transaction.Time, object, task)
 }
 
-// retireObject keeps the object of a finished task while it has a result or unsaved logs.
+// retireObject keeps the object of a finished task while it has a result or unsaved logs. It also keeps that of a
+// program whose instances never ran, because a reader takes a missing object for expired logs.
 // A program that failed or was rejected keeps its state too, which its tenant can download.
 func (m *Manager) retireObject(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
-	if len(object.Content.GetResultTree()) == 0 && len(object.UnsavedLogs) == 0 {
+	hasEmptyLogs := task.Spec.Exec != nil && task.Epoch != 0 && object.Content == nil
+	if len(object.Content.GetResultTree()) == 0 && len(object.UnsavedLogs) == 0 && !hasEmptyLogs {
 		object.Deleted = true
 		return
 	}
@@ -200,7 +202,9 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	hasEnded := ledger.IsStarted(old) && (!ledger.IsStarted(task) || task.Epoch != old.Epoch)
 	// A recovery point ends with its task, so it saves the logs only for an instance that restores them at once.
 	isRestored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0
-	if !hasEnded || isRestored || ledger.IsNewCheckpoint(old, task) {
+	// Only an instance that has not run raises UnpackedBytes.
+	hasNotRun := task.Spec.UnpackedBytes > old.GetSpec().GetUnpackedBytes()
+	if !hasEnded || hasNotRun || isRestored || ledger.IsNewCheckpoint(old, task) {
 		return
 	}
 	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)

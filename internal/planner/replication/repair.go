@@ -149,7 +149,7 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 			task = repaired
 			transaction.Tasks = []*ledgerpb.Task{task}
 		}
-		isWaiting = m.PlanReplicas(now, object, task)
+		isWaiting = awaitsStart(object, task) || m.PlanReplicas(now, object, task)
 	}
 	// A pause of expiry begins only with a transaction.
 	startsPause := m.getExpiry(old) <= now && m.state.HasTimeGap(now)

@@ -18,10 +18,21 @@ func GetStorageRequirement(now int64, task *ledgerpb.Task, occupation timeline.G
 	return timeline.Grant{Start: start, End: occupation.End, Load: timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}}
 }
 
+// isUnplaced reports whether object, which may be nil, has neither a version nor a replica.
+// Its task then needs the storage of every copy, as a new one does.
+func isUnplaced(object *ledgerpb.Object) bool {
+	return object.GetContent() == nil && len(object.GetReplicas()) == 0
+}
+
+// awaitsStart reports whether object gets its replicas only with the next instance of task, which is nil if it has finished.
+func awaitsStart(object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	return isUnplaced(object) && task != nil && !ledger.IsStarted(task)
+}
+
 // CheckCopyStorage returns why too few cells besides cell can store the copies of a new job over
 // the interval of occupation. A critical job that starts now takes precedence over advance reservations.
 func (m *Manager) CheckCopyStorage(now int64, task *ledgerpb.Task, cell *ledger.Cell, occupation timeline.Grant) (lifecycle.Cause, bool) {
-	if !ledger.NeedsObject(task.Spec) || m.state.Object(task.Id) != nil {
+	if !ledger.NeedsObject(task.Spec) || !isUnplaced(m.state.Object(task.Id)) {
 		return lifecycle.Cause{}, false
 	}
 	requirement := GetStorageRequirement(now, task, occupation)
@@ -63,7 +74,7 @@ func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, 
 func IsStorageOvercommitted(cell *ledger.Cell) bool { return cell.GetVacancy().Storage < 0 }
 
 // ReserveStorage sets the StorageCells of task, a new record with an advance reservation: its own
-// cell and, unless it has an object already, keptCells and as many others as its copies need.
+// cell and, unless its object has replicas already, keptCells and as many others as its copies need.
 func (m *Manager) ReserveStorage(now int64, task *ledgerpb.Task, keptCells []string) {
 	object := m.state.Object(task.Id)
 	if ledger.ComputeReservedBytes(task.Spec) == 0 || ledger.FindReplica(object, task.Cell) != nil {
@@ -71,7 +82,7 @@ func (m *Manager) ReserveStorage(now int64, task *ledgerpb.Task, keptCells []str
 	}
 	holders := append([]string{task.Cell}, keptCells...)
 	planned := &ledgerpb.Object{Id: task.Id, ReservedBytes: ledger.ComputeReservedBytes(task.Spec)}
-	for object == nil && len(holders) <= ledger.RequiredCopies && !m.state.AreSufficientHolders(holders, task.Cell) {
+	for isUnplaced(object) && len(holders) <= ledger.RequiredCopies && !m.state.AreSufficientHolders(holders, task.Cell) {
 		cell := m.ChooseHolder(now, planned, task, holders)
 		if cell == nil {
 			break
