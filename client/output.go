@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -18,9 +19,14 @@ const MaxOutputRanges = 10_000
 // maxBatchNameBytes keeps a ReadOutputsRequest within the server's limit on messages.
 const maxBatchNameBytes = 4 << 20
 
-// ListOutputs returns a task's committed outputs in order of name.
+// ListOutputs returns the files of a task's committed outputs in order of name.
 func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
 	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID})
+}
+
+// ListOutputsWithDirectories is ListOutputs, and adds each empty directory, with a name that ends in "/".
+func (c *Client) ListOutputsWithDirectories(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
+	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID, IncludeEmptyDirectories: true})
 }
 
 // ListStateFiles is ListOutputs for the last checkpoint of a program that failed or was rejected.
@@ -43,7 +49,7 @@ func (c *Client) listFiles(ctx context.Context, request *umbrav1.ListOutputsRequ
 	}
 }
 
-// DownloadOutputs writes outputs, which are from ListOutputs, below directory.
+// DownloadOutputs writes outputs, which are from ListOutputs or ListOutputsWithDirectories, below directory.
 // A file appears only once it matches its digest. A later call transfers nothing
 // for a file that still does, and continues a partial one. Calls for the same
 // task and directory may overlap, also across processes.
@@ -77,6 +83,12 @@ func (c *Client) downloadFiles(ctx context.Context, tenant, requestID string, ou
 	defer lock.release()
 	download.task = task
 	for _, output := range outputs {
+		if name, isDirectory := strings.CutSuffix(output.Name, "/"); isDirectory {
+			if err := root.MkdirAll(name, 0o777); err != nil {
+				return err
+			}
+			continue
+		}
 		file, err := openFileDownload(lock, output.Name, output.SizeBytes, task.Tenant, task.RequestId, output.Name)
 		if err != nil {
 			return err

@@ -32,7 +32,7 @@ was rejected.`,
 		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued\n  umbra task outputs --group arctic --output results",
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			listFiles, downloadFiles := cluster.ListOutputs, cluster.DownloadOutputs
+			listFiles, downloadFiles := cluster.ListOutputsWithDirectories, cluster.DownloadOutputs
 			if isState {
 				listFiles, downloadFiles = cluster.ListStateFiles, cluster.DownloadStateFiles
 			}
@@ -123,8 +123,10 @@ func selectOutputs(outputs []*umbrav1.OutputFile, names []string) ([]*umbrav1.Ou
 	return selected, nil
 }
 
+// printOutputs prints the files of outputs, without the empty directories.
 func printOutputs(command *cobra.Command, outputs []*umbrav1.OutputFile) error {
-	return printList(command, iterateSlice(outputs), []any{"NAME", "SIZE"}, func(output *umbrav1.OutputFile) []any {
+	files := slices.DeleteFunc(outputs, func(output *umbrav1.OutputFile) bool { return strings.HasSuffix(output.Name, "/") })
+	return printList(command, iterateSlice(files), []any{"NAME", "SIZE"}, func(output *umbrav1.OutputFile) []any {
 		return []any{output.Name, units.FormatBytes(output.SizeBytes)}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -57,6 +58,17 @@ func (l *outputList) truncate(maxBytes int) {
 	}
 }
 
+// visitEmptyOutputDirectories visits the empty directories among the outputs of tree, with names that end in "/".
+func visitEmptyOutputDirectories(tree *checkpoint.RemoteTree, visit fileVisitor) error {
+	paths, err := tree.ListEmptyDirectories()
+	for _, path := range paths {
+		if name, isOutput := strings.CutPrefix(path, outputPrefix); isOutput && err == nil {
+			err = visit(name+"/", checkpoint.FileInfo{})
+		}
+	}
+	return err
+}
+
 func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOutputsRequest) (*umbrav1.ListOutputsResponse, error) {
 	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
 	if err != nil {
@@ -64,7 +76,7 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 	}
 	var list outputList
 	isLarge := false
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, func(name string, file checkpoint.FileInfo) (err error) {
+	addEntry := func(name string, file checkpoint.FileInfo) (err error) {
 		if name > request.GetAfterName() {
 			list.addFile(name, file.Size)
 		}
@@ -73,14 +85,20 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 			isLarge = err == nil
 		}
 		return err
-	})
+	}
+	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, addEntry)
+	if tree != nil {
+		if request.IncludeEmptyDirectories && !request.CheckpointState {
+			err = convertCellError(ctx, visitEmptyOutputDirectories(tree, addEntry))
+		}
+		tree.Close()
+	}
 	if isLarge {
 		defer largeOutputLists.Release(1)
 	}
-	if tree == nil {
-		return &umbrav1.ListOutputsResponse{}, err
+	if err != nil {
+		return nil, err
 	}
-	tree.Close()
 	switch {
 	case request.AfterName != nil:
 		list.truncate(outputPageBytes)

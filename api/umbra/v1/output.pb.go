@@ -79,9 +79,11 @@ type ListOutputsRequest struct {
 	CheckpointState bool `protobuf:"varint,3,opt,name=checkpoint_state,json=checkpointState,proto3" json:"checkpoint_state,omitempty"`
 	// If set, even to "", the response is one page of the names after this one. Otherwise it is
 	// the whole list, and the call fails with FAILED_PRECONDITION if the names exceed 64 MiB.
-	AfterName     *string `protobuf:"bytes,4,opt,name=after_name,json=afterName,proto3,oneof" json:"after_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterName *string `protobuf:"bytes,4,opt,name=after_name,json=afterName,proto3,oneof" json:"after_name,omitempty"`
+	// Also list each empty directory of the outputs, with a name that ends in "/". Ignored with checkpoint_state.
+	IncludeEmptyDirectories bool `protobuf:"varint,5,opt,name=include_empty_directories,json=includeEmptyDirectories,proto3" json:"include_empty_directories,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ListOutputsRequest) Reset() {
@@ -140,6 +142,13 @@ func (x *ListOutputsRequest) GetAfterName() string {
 		return *x.AfterName
 	}
 	return ""
+}
+
+func (x *ListOutputsRequest) GetIncludeEmptyDirectories() bool {
+	if x != nil {
+		return x.IncludeEmptyDirectories
+	}
+	return false
 }
 
 type ListOutputsResponse struct {
@@ -666,14 +675,15 @@ var File_umbra_v1_output_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_output_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/output.proto\x12\bumbra.v1\"\xa9\x01\n" +
+	"\x15umbra/v1/output.proto\x12\bumbra.v1\"\xe5\x01\n" +
 	"\x12ListOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12)\n" +
 	"\x10checkpoint_state\x18\x03 \x01(\bR\x0fcheckpointState\x12\"\n" +
 	"\n" +
-	"after_name\x18\x04 \x01(\tH\x00R\tafterName\x88\x01\x01B\r\n" +
+	"after_name\x18\x04 \x01(\tH\x00R\tafterName\x88\x01\x01\x12:\n" +
+	"\x19include_empty_directories\x18\x05 \x01(\bR\x17includeEmptyDirectoriesB\r\n" +
 	"\v_after_name\"`\n" +
 	"\x13ListOutputsResponse\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.umbra.v1.OutputFileR\aoutputs\x12\x19\n" +

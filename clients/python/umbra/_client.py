@@ -413,16 +413,20 @@ class Client:
 
         checkpoint_state selects the files of the last checkpoint of a task that failed or was rejected instead.
         """
-        request = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
+        key = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
+        return self._list_entries(key, {})
+
+    def _list_entries(self, key: Message, options: Message) -> dict[str, int]:
+        """Return the sizes in every page of ListOutputs. A server without pages gets no options either."""
+        request = key | {"afterName": ""} | options
         sizes: dict[str, int] = {}
-        request["afterName"] = ""
         while True:
             try:
                 page = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
             except UmbraError as error:
                 if 'unknown field "afterName"' not in error.message:
                     raise
-                del request["afterName"]  # A server of an earlier release returns the whole list.
+                request = key  # A server of an earlier release returns the whole list.
                 continue
             sizes |= {output["name"]: int(output.get("sizeBytes", 0)) for output in page.get("outputs", [])}
             if not page.get("hasMore"):
@@ -433,10 +437,11 @@ class Client:
         """Write the committed outputs below directory, replacing files of the same names, and return their paths.
 
         A file appears only once it matches its digest. Calls may overlap, also across processes.
+        Empty directories are created, and not returned.
         checkpoint_state is as in list_outputs.
         """
         key = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
-        sizes = self.list_outputs(request_id, checkpoint_state=checkpoint_state)
+        sizes = self._list_entries(key, {"includeEmptyDirectories": True})
         return download_files(self._transport, key, sizes, Path(directory))
 
     def download_all_outputs(

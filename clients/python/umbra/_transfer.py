@@ -125,7 +125,12 @@ def download_files(transport: Transport, key: Message, sizes: dict[str, int], di
     """Write the outputs that sizes names below directory, and return their paths.
 
     It continues an earlier download, and waits for one that is in progress.
+    A name that ends in "/" is an empty directory, whose path is not returned.
     """
+    for name in sizes:
+        if name.endswith("/"):
+            resolve_output_path(directory, name).mkdir(parents=True, exist_ok=True)
+    sizes = {name: size for name, size in sizes.items() if not name.endswith("/")}
     if not (paths := {name: resolve_output_path(directory, name) for name in sizes}):
         return []
     directory.mkdir(parents=True, exist_ok=True)
