@@ -194,6 +194,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A slow O_DIRECT write left torn data in every later checkpoint | [bug-direct-write-tears-checkpoints](bug-direct-write-tears-checkpoints.md) |
 | Another publisher locked a cell's hardware out | [bug-displaced-publisher](bug-displaced-publisher.md) |
 | Downloads went to the wrong file, or to none | [bug-download-destinations](bug-download-destinations.md) |
+| A download omitted empty output directories | [bug-download-omits-empty-directories](bug-download-omits-empty-directories.md) |
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
 | A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
@@ -222,6 +223,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A late measurement of inputs dropped earlier logs | [bug-late-measurement-drops-logs](bug-late-measurement-drops-logs.md) |
 | A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |
 | A shard without a share admits a task of 1 mW | [bug-least-share-admits-a-milliwatt](bug-least-share-admits-a-milliwatt.md) |
 | A quota deadlocked for want of 1 mW | [bug-least-share-deadlocks-quota](bug-least-share-deadlocks-quota.md) |

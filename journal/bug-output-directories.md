@@ -10,7 +10,7 @@ Found by independent tests of ordinary jobs and of the guards.
 | An absolute symlink into the state directory failed the task. | `os.Root` refuses every absolute target. | `stateView` resolves it as the job does. |
 
 **Cost.** Files behind a symlink count again toward the quota. Fetching a task's outputs takes one more round trip. The stored format already had directories.
-A holder of an earlier release lists none, and the public API still lists only files, so a download omits empty directories.
+A holder of an earlier release lists none. Downloads had [the same omission](bug-download-omits-empty-directories.md).
 
 **Tests.** `TestSymlinkInsideAnOutputCountsAsItsDirectory`, `TestSymlinkCycleInsideAnOutputIsNamed`, `TestConsumerSeesEmptyOutputDirectories`,
 `TestParentsOfOutputNamesCountTowardTheQuota` and `TestDeclaredOutputFollowsSymlinksAsTheJobDoes`.

@@ -8,4 +8,4 @@
 | An image's layers are not verified | Read. | [Already fixed](bug-unverified-images.md). |
 | The engine's margin is in no footprint | Read. | True, and only for jobs that declare process mode. No overcommitted host was shown. |
 | A holder hashes a sparse file for one read | Read. | True: `readAndHashFile` reads the holes too. Only the limit on costly reads bounds it. Not measured. |
-| A download omits empty output directories | Read. | Documented. The API lists only files, and a released client would write a listed directory as a file. |
+| A download omits empty output directories | Read. | [Fixed](bug-download-omits-empty-directories.md). |
