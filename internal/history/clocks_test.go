@@ -12,17 +12,9 @@ func TestDeadlinesAreJudgedByCommitTime(t *testing.T) {
 			f.addKill(25*second, 26*second, "server-0")
 		}
 	}
-	extendDeadline := func(f *fixture) {
-		f.deferred[0].Tasks[0].ProgramDeadline, f.deferred[1].Received = 40*second, 39*second
-	}
 	checkRuleCases(t, map[string]ruleCase{
 		"failover delays a rejection":          {RuleOverdue, false, commitAfterFailover(31 * second)},
 		"failover delays a rejection too long": {RuleOverdue, true, commitAfterFailover(36 * second)},
-		"deadline is extended without a fault": {RuleOverdue, true, extendDeadline},
-		"deadline is extended in an outage": {RuleOverdue, false, func(f *fixture) {
-			extendDeadline(f)
-			f.addKill(0, 20*second, "p9-c0")
-		}},
 		"rejection commits at the deadline":    {RuleOverdue, false, func(f *fixture) { f.deferred[1].Received = 30 * second }},
 		"rejection commits after the deadline": {RuleOverdue, true, func(f *fixture) { f.deferred[1].Received = 30*second + time.Millisecond }},
 		"release commits 5 s after a cut":      {RuleReservedOverLimit, false, func(f *fixture) { f.cutLimit(f.job[3].Received - GracePeriod) }},

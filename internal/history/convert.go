@@ -87,16 +87,12 @@ func (c Converter) ConvertCommit(commit *umbrav1.Commit, received time.Duration)
 }
 
 func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
-	var programDeadline time.Duration
-	if task.Spec.GetExec() != nil {
-		programDeadline = c.convertTime(task.Spec.Deadline)
-	}
 	return TaskRecord{
 		TaskKey: TaskKey{task.Tenant, task.RequestId}, Status: c.ConvertStatus(task),
 		Reservation: convertAll(task.Reservation, c.convertSegment),
 		MoveTarget:  task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
-		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task), ProgramDeadline: programDeadline,
+		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task),
 		Checkpoint: convertCheckpoint(task.Checkpoint), Points: convertAll(task.RecoveryPoints, convertCheckpoint),
 	}
 }

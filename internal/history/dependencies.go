@@ -51,7 +51,6 @@ func (t *taskChecker) isRequeue(previous, revision *Revision) bool {
 }
 
 // findDeadline returns the deadline that the calls had given the task at revision, or the latest that an unanswered one may have.
-// After a fault, a program may have a later one, because its checkpoint call has waited for silent cells.
 func (t *taskChecker) findDeadline(revision *Revision) time.Duration {
 	deadline, setAt, unansweredDeadline := t.FirstSubmit.Request.Deadline, uint64(0), -Never
 	for _, call := range t.Calls {
@@ -63,9 +62,6 @@ func (t *taskChecker) findDeadline(revision *Revision) time.Duration {
 			// The reply to a retry may be newer than the revision that the call made.
 			unansweredDeadline = max(unansweredDeadline, call.Request.Deadline)
 		}
-	}
-	if revision.ProgramDeadline > max(0, deadline) && slices.ContainsFunc(t.run.Faults, func(fault Fault) bool { return fault.Overlaps(Interval{t.Revisions[0].Time, revision.Time}) }) {
-		deadline = revision.ProgramDeadline
 	}
 	return max(deadline, unansweredDeadline)
 }

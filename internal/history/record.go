@@ -227,8 +227,6 @@ type TaskRecord struct {
 	FinishedAt   time.Duration `json:"finished_at,omitempty"`
 	Failure      string        `json:"failure,omitempty"`
 	RequeueCount uint32        `json:"requeue_count,omitempty"`
-	// ProgramDeadline is the present deadline of a program, and 0 for a synthetic job.
-	ProgramDeadline time.Duration `json:"program_deadline,omitempty"`
 	// Dependencies has all of them while the task is started, and the one that it was rejected for.
 	Dependencies []string `json:"dependencies,omitempty"`
 }

@@ -1,8 +1,10 @@
 package planner_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -71,4 +73,23 @@ func TestMoveOutlastsItsTimeoutOnlyWhileItsSourceReportsTransfer(t *testing.T) {
 	if d.advance(minute); d.state.Task(id).Move.GetAttempt() == attempt {
 		t.Errorf("attempt=%d continues without reports", attempt)
 	}
+}
+
+func TestJobThatWaitsForSilentPlatformIsNotRejected(t *testing.T) {
+	d := newDataPlane(t, 2, 3)
+	id := d.submit("p0-c0", asProgram(1), func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = 10*second, 10*second, d.now+35*second
+	})
+	d.silencePlatform("p1")
+
+	var violation error
+	for elapsed := 0; elapsed < 50 && violation == nil; elapsed++ {
+		// The job is stopped in its checkpoint call, so it does no work.
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Progress{Progress: &pb.ProgressReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}, Time: d.now}}}, pb.Refusal_REFUSAL_NONE)
+		if d.advance(second); d.state.Task(id) == nil {
+			violation = fmt.Errorf("the task ended after %d s of the outage", elapsed)
+		}
+	}
+
+	require.ExpectedFailure(t, "silent-platform-costs-deadline", violation)
 }

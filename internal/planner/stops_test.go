@@ -159,6 +159,29 @@ func TestStopOnSilentCellEndsWithoutAnAnswer(t *testing.T) {
 	})
 }
 
+func TestPendingStopEndsWithItsInstance(t *testing.T) {
+	for name, test := range stopCases {
+		for _, event := range []string{"agent restart", "cancellation"} {
+			t.Run(name+"/"+event, func(t *testing.T) {
+				d := newConfirmingDataPlane(t)
+				id := d.submitStoppableProgram(test.slack, test.forbidsSuspension)
+				test.disturb(d, id)
+				old := d.state.Task(id)
+				command := &pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: old.Tenant, RequestId: old.RequestId}}}
+				if event == "agent restart" { // The new agent confirms no stop.
+					command.Kind = &pb.Command_Register{Register: &pb.Registration{Cell: "p0-c0", Platform: "p0", Agent: &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40}}}
+				}
+
+				d.execute(command, pb.Refusal_REFUSAL_NONE)
+
+				if d.advance(second); old.PendingStop == nil || d.state.Task(id).GetPendingStop() != nil {
+					t.Errorf("task = %v after %v, expected a pending stop to end", d.state.Task(id), old)
+				}
+			})
+		}
+	}
+}
+
 func TestEvictionThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
 	d := newConfirmingDataPlane(t)
 	id := d.submitStoppableProgram(hour, false)

@@ -80,8 +80,6 @@ type instance struct {
 	lastRequestID, answeredRequestID uint64
 	// isWaiting tells whether a checkpoint request has been unanswered since workTime.
 	isWaiting bool
-	// waitStartedAt is when that wait began, and waitReportAt the time of the next report of it.
-	waitStartedAt, waitReportAt int64
 	// If hasCommitSlot, the next checkpoint may begin at commitSlotAt.
 	commitSlotAt                      int64
 	hasCommitSlot, hasBegunCheckpoint bool
@@ -183,7 +181,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.reportEnd(j)
 	}
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
-	c.followCallWait(j)
+	j.isWaiting = j.lastRequestID > j.answeredRequestID
 	c.confirmStop(j)
 	c.updateDemand(j)
 }

@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"slices"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -140,25 +139,5 @@ func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 
 	if h.elapse(5 * second); len(takeReports(h, (*pb.Report).GetStop)) > 0 || len(takeReports(h, (*pb.Report).GetJobEnd)) == 0 {
 		t.Error("expected reports of the job's end, and none of a stop")
-	}
-}
-
-func TestWaitInACheckpointCallIsReportedAtGrowingIntervals(t *testing.T) {
-	h := newHarness(t)
-	h.startLimitedProgram()
-	h.elapse(2 * second)
-	h.cell.RequestCheckpoint(1, 1)
-	h.cell.Advance(h.now)
-
-	h.elapse(11 * second)
-
-	var waitTimes []int64
-	for _, report := range takeReports(h, (*pb.Report).GetCallWait) {
-		if waitTimes = append(waitTimes, report.WaitTime); report.WorkDone != 100*watt*2*second {
-			t.Errorf("work_done = %d, expected that of the 2 s before the call", report.WorkDone)
-		}
-	}
-	if expected := []int64{1_000, 2_000, 3_000, 4_500, 6_750, 10_125}; !slices.Equal(waitTimes, expected) {
-		t.Errorf("wait times = %v, expected %v", waitTimes, expected)
 	}
 }

@@ -125,22 +125,6 @@ func (c *Cell) reportRestoreWait(j *job) {
 	j.wakeBy(j.restoreReportAt)
 }
 
-// followCallWait updates isWaiting, and reports a long wait at growing intervals.
-func (c *Cell) followCallWait(j *job) {
-	wasWaiting := j.isWaiting
-	j.isWaiting = j.lastRequestID > j.answeredRequestID
-	if j.isWaiting && !wasWaiting {
-		j.waitStartedAt, j.waitReportAt = c.now, c.now+progressInterval
-	}
-	if !j.isWaiting || j.phase != phaseRunning || j.hasEnded || !c.isSynchronized || !c.isDue(j, j.waitReportAt) {
-		return
-	}
-	waitTime := c.now - j.waitStartedAt
-	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_CallWait{CallWait: &ledgerpb.CallWaitReport{Instance: j.getInstance(), WorkDone: j.workDone, WaitTime: waitTime}}})
-	j.waitReportAt = c.now + max(progressInterval, waitTime/2)
-	j.wakeBy(j.waitReportAt)
-}
-
 // scheduleWorkWake makes the job due when its work ends, and reports its
 // progress if the reservation will end first. It follows the grant of power.
 func (c *Cell) scheduleWorkWake(j *job) {

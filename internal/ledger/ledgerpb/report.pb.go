@@ -179,7 +179,6 @@ type Report struct {
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
 	//	*Report_Stop
-	//	*Report_CallWait
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -355,15 +354,6 @@ func (x *Report) GetStop() *StopReport {
 	return nil
 }
 
-func (x *Report) GetCallWait() *CallWaitReport {
-	if x != nil {
-		if x, ok := x.Kind.(*Report_CallWait); ok {
-			return x.CallWait
-		}
-	}
-	return nil
-}
-
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -424,10 +414,6 @@ type Report_Stop struct {
 	Stop *StopReport `protobuf:"bytes,111,opt,name=stop,proto3,oneof"`
 }
 
-type Report_CallWait struct {
-	CallWait *CallWaitReport `protobuf:"bytes,112,opt,name=call_wait,json=callWait,proto3,oneof"`
-}
-
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -455,8 +441,6 @@ func (*Report_MoveProgress) isReport_Kind() {}
 func (*Report_JobEnd) isReport_Kind() {}
 
 func (*Report_Stop) isReport_Kind() {}
-
-func (*Report_CallWait) isReport_Kind() {}
 
 // JobEndReport sets Task.has_job_ended. The ExitReport follows once the result is replicated.
 type JobEndReport struct {
@@ -548,68 +532,6 @@ func (x *StopReport) GetInstance() *Instance {
 	return nil
 }
 
-// CallWaitReport states that a job has been waiting for the acknowledgement of its own checkpoint
-// for wait_time milliseconds. The next one follows within half of that time, or within a second.
-type CallWaitReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
-	WorkDone      int64                  `protobuf:"varint,2,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
-	WaitTime      int64                  `protobuf:"varint,3,opt,name=wait_time,json=waitTime,proto3" json:"wait_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CallWaitReport) Reset() {
-	*x = CallWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CallWaitReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CallWaitReport) ProtoMessage() {}
-
-func (x *CallWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CallWaitReport.ProtoReflect.Descriptor instead.
-func (*CallWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CallWaitReport) GetInstance() *Instance {
-	if x != nil {
-		return x.Instance
-	}
-	return nil
-}
-
-func (x *CallWaitReport) GetWorkDone() int64 {
-	if x != nil {
-		return x.WorkDone
-	}
-	return 0
-}
-
-func (x *CallWaitReport) GetWaitTime() int64 {
-	if x != nil {
-		return x.WaitTime
-	}
-	return 0
-}
-
 // RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
 // its resume point, or although it is to move. It is repeated while that holds. Without it, the instance may be running.
 type RestoreWaitReport struct {
@@ -621,7 +543,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +555,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +568,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -667,7 +589,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +601,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +614,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -715,7 +637,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +649,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +662,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -767,7 +689,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +701,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +714,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -816,7 +738,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +750,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +763,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -877,7 +799,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +811,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +824,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetCell() string {
@@ -942,7 +864,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +876,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +889,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1047,7 +969,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +981,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +994,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1170,7 +1092,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1104,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1117,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1225,7 +1147,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1159,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1172,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1289,7 +1211,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1223,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1236,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1365,7 +1287,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1299,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1312,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1431,7 +1353,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1365,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1378,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1527,7 +1449,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1461,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1474,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1604,7 +1526,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1538,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1551,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1712,7 +1634,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1646,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1659,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -1771,7 +1693,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1705,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1718,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1867,7 +1789,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1801,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1814,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1928,7 +1850,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +1862,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +1875,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1984,7 +1906,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +1918,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +1931,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2053,7 +1975,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaf\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf2\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2071,18 +1993,13 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12.\n" +
-	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stop\x12;\n" +
-	"\tcall_wait\x18p \x01(\v2\x1c.umbra.ledger.CallWaitReportH\x00R\bcallWaitB\x06\n" +
+	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stopB\x06\n" +
 	"\x04kind\"B\n" +
 	"\fJobEndReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"@\n" +
 	"\n" +
 	"StopReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"~\n" +
-	"\x0eCallWaitReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
-	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\x1b\n" +
-	"\twait_time\x18\x03 \x01(\x03R\bwaitTime\"G\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"G\n" +
 	"\x11RestoreWaitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
@@ -2212,103 +2129,100 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
 	(*JobEndReport)(nil),         // 3: umbra.ledger.JobEndReport
 	(*StopReport)(nil),           // 4: umbra.ledger.StopReport
-	(*CallWaitReport)(nil),       // 5: umbra.ledger.CallWaitReport
-	(*RestoreWaitReport)(nil),    // 6: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 7: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 8: umbra.ledger.UnpackingReport
-	(*SensorReport)(nil),         // 9: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 10: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 11: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 12: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 13: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 14: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 15: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 16: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 17: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 18: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 19: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 20: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 21: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 22: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 23: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 24: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 25: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 26: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 27: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 28: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 29: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 31: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 32: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 33: umbra.ledger.Amendment
-	(*Content)(nil),              // 34: umbra.ledger.Content
-	(*Replica)(nil),              // 35: umbra.ledger.Replica
+	(*RestoreWaitReport)(nil),    // 5: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 6: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 7: umbra.ledger.UnpackingReport
+	(*SensorReport)(nil),         // 8: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 9: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 10: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 11: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 12: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 13: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 14: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 15: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 16: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 17: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 18: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 19: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 20: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 21: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 22: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 23: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 24: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 25: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 26: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 27: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 28: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 29: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 30: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 31: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 32: umbra.ledger.Amendment
+	(*Content)(nil),              // 33: umbra.ledger.Content
+	(*Replica)(nil),              // 34: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	26, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	25, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	10, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	12, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	13, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	15, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	16, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	17, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	18, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	9,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	7,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	8,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	6,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	14, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	9,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	11, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	12, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	14, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	15, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	16, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	17, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	8,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	6,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	7,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	5,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	13, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
 	3,  // 14: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
 	4,  // 15: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	5,  // 16: umbra.ledger.Report.call_wait:type_name -> umbra.ledger.CallWaitReport
-	1,  // 17: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 18: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 19: umbra.ledger.CallWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 20: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 22: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 23: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	27, // 24: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	11, // 25: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	28, // 26: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 27: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	27, // 28: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	11, // 29: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	29, // 30: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	28, // 31: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 32: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 33: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	22, // 34: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	30, // 35: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	20, // 36: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	31, // 37: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	19, // 38: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	32, // 39: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	33, // 40: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	22, // 41: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	34, // 42: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	33, // 43: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	20, // 44: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	27, // 45: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 46: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	25, // 47: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	32, // 48: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	27, // 49: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 50: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	35, // 51: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	1,  // 16: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 17: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 18: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 19: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 20: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	26, // 22: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	10, // 23: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	27, // 24: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 25: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	26, // 26: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	10, // 27: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	28, // 28: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	27, // 29: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 30: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 31: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	21, // 32: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	29, // 33: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	19, // 34: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	30, // 35: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	18, // 36: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	31, // 37: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	32, // 38: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	21, // 39: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	33, // 40: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	32, // 41: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	19, // 42: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	26, // 43: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	22, // 44: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	24, // 45: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	31, // 46: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	26, // 47: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	22, // 48: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	34, // 49: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2332,7 +2246,6 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
 		(*Report_Stop)(nil),
-		(*Report_CallWait)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2340,7 +2253,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

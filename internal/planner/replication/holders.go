@@ -49,11 +49,6 @@ func (m *Manager) CanAcknowledge(now int64, source *ledger.Cell) bool {
 	return m.hasSufficientHolders(source, func(other *ledger.Cell) bool { return CanTakeCopy(now, other) })
 }
 
-// NeedsSilentCells reports whether the connected cells are too few to make a version of source durable.
-func (m *Manager) NeedsSilentCells(source *ledger.Cell) bool {
-	return !m.hasSufficientHolders(source, func(other *ledger.Cell) bool { return other.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED })
-}
-
 // hasSufficientHolders reports whether source and the durable cells that isUsable accepts could make a version durable.
 func (m *Manager) hasSufficientHolders(source *ledger.Cell, isUsable func(*ledger.Cell) bool) bool {
 	holders := []string{source.Name}
