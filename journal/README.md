@@ -176,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task got no quota from another shard | [bug-critical-quota-across-shards](bug-critical-quota-across-shards.md) |
 | A critical task dropped a job although the quota had room for both | [bug-critical-task-ignores-free-quota](bug-critical-task-ignores-free-quota.md) |
 | A recent cursor expired with a task | [bug-cursor-expires-with-task](bug-cursor-expires-with-task.md) |
+| A cut discarded the result of a job that had just ended | [bug-cut-overtakes-job-end](bug-cut-overtakes-job-end.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
 | A damaged MANIFEST revived a cancelled task | [bug-damaged-manifest-revives-task](bug-damaged-manifest-revives-task.md) |
@@ -223,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A handoff started a job on a cell that had left service | [bug-handoff-to-drained-cell](bug-handoff-to-drained-cell.md) |
 | A late measurement of inputs dropped earlier logs | [bug-late-measurement-drops-logs](bug-late-measurement-drops-logs.md) |
 | A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |
 | A shard without a share admits a task of 1 mW | [bug-least-share-admits-a-milliwatt](bug-least-share-admits-a-milliwatt.md) |

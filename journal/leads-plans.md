@@ -11,7 +11,7 @@ An independent test of the planner, and reviews of its fixes, left these suspici
 | Each requeue counts again toward the history limit | It did. A requeue now subtracts the task from the period of its end. | `store.TestRequeuedTaskCountsOnceAsHistory` |
 | A returned cell has 0 W, a decision erases an eviction, an overrunning job does not resume before one, `needed_by` is stale | All four repeated, and have their own entries. | |
 | An updated deadline leaves a count in the margins; a cordon does not abort a move to its cell | The code already handles both. | |
-| A cut commits before the report of a job's end, and rejects the task | Open as `cut-overtakes-job-end`; a cut also fences an ended job that forbids suspension. The leader cannot tell an ended job from a running one until the report arrives, and must decide before the deadline without waiting for a cell. | `TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult` (expected failure) |
+| A cut commits before the report of a job's end, and rejects the task | It did, and has [its own entry](bug-cut-overtakes-job-end.md). | |
 | The estimate of a retry that avoids the free cells is too late | It is: the estimated start was the latest possible one, and the task started after 10 minutes. Unchanged, since an estimate is no promise. | |
 
 The size of `ListDecisions` after a commit loop was not measured, because that loop is fixed.

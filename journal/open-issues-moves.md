@@ -17,11 +17,11 @@ only leaves the work on the cell that is expected to die. No acknowledged checkp
 ## A silent platform costs a deadline
 
 `silent-platform-costs-deadline`. A job's call returns only with an acknowledgement, that needs a copy on a second platform, and no job runs past its deadline. While the only other platform is silent, a job that calls cannot finish unless one of the three yields.
-No code was tried.
 
 - Acknowledging on one platform replaces a checkpoint that survives a platform with one that does not, at every link outage. A shorter `--platform-timeout` already offers that choice.
 - Answering the call early tells the job that its state is safe when it is not.
-- Running past the deadline does not meet it either.
+- Running past the deadline does not meet it either. That was built: the agent reported the wait, and the planner extended the deadline by it. On real processes, a job of 10 s with 35 s to its deadline outlasted an outage of 50 s, and succeeded only afterwards.
+  It was removed. A submitter could no longer rely on a deadline to end a job, and the checker had to accept any later deadline after a fault.
 
 The rejection is explicit, and the task keeps its last checkpoint for a requeue.
 
