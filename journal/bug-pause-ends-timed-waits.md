@@ -8,7 +8,8 @@
 A loop's next call has the same arguments, and must not inherit the deadline. So the restarted call has a tag in the upper half of `orig_rax`, which Linux ignores since 5.14.
 
 **Cost.** Such a wait can end late, as in a single-threaded process, and by up to 100 ms more. After a spurious wakeup at full power, it can run for its whole timeout from the end of the pause.
-The extra stop restarts the other threads' waits too, so a job whose long waits keep timing out may get further ones at full power. A restarted TCP `connect` that reaches its own timeout may give `EALREADY` instead of `EINPROGRESS`; that was not run.
+The extra stop restarts the other threads' waits too, so a job whose long waits keep timing out may get further ones at full power.
+A restarted TCP `connect` that reaches its own timeout gives `EALREADY` instead of `EINPROGRESS`. So a `connect` with a timeout stays traced, and its result is corrected (`TestPausedConnectTimesOutWithEINPROGRESS`).
 
 **Still open** is `pause-queues-ignored-signals`. A thread that continues a transfer must stay traced, since the counts have to be added at the call's return. Only tracing every call of every thread would undo the wakeups of the others; that was not tried.
 

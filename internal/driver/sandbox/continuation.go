@@ -89,6 +89,8 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 			setCallResult(&c.registers, c.timeout.result)
 		}
 		return
+	case c.remainder.number == unix.SYS_CONNECT && injectedResult == -int64(unix.EALREADY): // the timeout of a repeated connect
+		setCallResult(&c.registers, c.timeout.result)
 	case isRepetition:
 		setCallResult(&c.registers, injectedResult)
 	case injectedResult <= 0 || c.remainder.isPeek:
@@ -157,7 +159,8 @@ func (c continuations) continueCall(threadID int, stop threadStop, sampler *slee
 		setCallResult(&registers, restartUnlessHandled)
 	case result < 0 && repeatedTimeout != nil && stop.stoppedAt >= repeatedTimeout.deadline:
 		setCallResult(&registers, repeatedTimeout.result)
-	case result < 0 && sumFields(getThreadDirectory(threadID)+"/status", "Threads") > 1:
+	// A connect stays traced, because recordResult must correct its result.
+	case result < 0 && call.number != unix.SYS_CONNECT && sumFields(getThreadDirectory(threadID)+"/status", "Threads") > 1:
 		waits.repeatCall(threadID, &registers, pending.timeout)
 	default:
 		c[threadID] = new(pending)

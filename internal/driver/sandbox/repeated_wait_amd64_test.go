@@ -53,3 +53,12 @@ for index in range(6):
 	p.SetShare(0.5)
 	p.requireSuccess()
 }
+
+// A repeated connect finds the first one's attempt, so its own timeout gives EALREADY.
+func TestPausedConnectTimesOutWithEINPROGRESS(t *testing.T) {
+	runWithAndWithoutThreads(t, "connect", `server = socket.create_server(("127.0.0.1", 0), backlog=0)
+queued = socket.create_connection(server.getsockname()); select.select([server], [], [])
+client = socket.socket(); set_timeouts(client, 2)
+check_wait(lambda: client.connect_ex(server.getsockname()), errno.EINPROGRESS, int)`,
+		func(t *testing.T, source string) { pauseBlockedProgram(t, source).requireSuccess() })
+}
