@@ -236,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A pause prolonged the timeout of select | [bug-pause-prolongs-select](bug-pause-prolongs-select.md) |
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
 | A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
+| A stopped job on a silent platform was decided after its deadline | [bug-pending-stop-on-silent-platform](bug-pending-stop-on-silent-platform.md) |
 | A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |
 | An overrunning job kept its quota from a waiting task | [bug-overrun-keeps-quota](bug-overrun-keeps-quota.md) |
 | An overrunning job restarted every second | [bug-overrun-restart-loop](bug-overrun-restart-loop.md) |

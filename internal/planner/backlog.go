@@ -142,7 +142,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
 			p.setRetry(w, changeTime)
 		}
-	case lifecycle.IsHeld(task) || task.Move != nil || task.PendingStop != nil:
+	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
@@ -161,8 +161,8 @@ func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 	switch {
 	case w.reservedCell != nil:
 		return task.Reservation[0].Start - lifecycle.StartLead
-	case (task.Move != nil || task.PendingStop != nil) && ledger.IsAccepting(task.Decision.Outcome):
-		// A move ends in a new record, by a transfer or an abort. So does a stop, by a report or the loss of the cell.
+	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
+		// A move ends in a new record, by a transfer or an abort.
 		return Never
 	case len(task.Reservation) == 0 && expiry > deadline-maxSpread:
 		expiry = min(expiry, deadline-lifecycle.RejectionMargin-b.deadlineCounts[deadline/1000]/rejectionsPerMillisecond)
@@ -275,6 +275,8 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.startAdvanceReservation(now, task)
 		case lifecycle.IsAwaitingApproval(task):
 			lifecycle.RejectTask(now, task, lifecycle.GetCause(task).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
+		case task.PendingStop != nil && !lifecycle.IsConnected(p.state, task.Cell):
+			p.rejectExpired(now, task, getStopCause(task))
 		case ledger.IsAccepting(task.Decision.Outcome):
 			p.setDeadlineTimer(w, now+minRetryDelay)
 			p.retryWaiter(now, w)
@@ -407,7 +409,7 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		p.setRetry(w, Never)
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
 	case old.PendingStop != nil:
-		p.setRetry(w, Never)
+		p.retryStoppedTask(now, w, old)
 	case ledger.IsStarted(old):
 		p.scheduleRetry(now, w, old)
 		p.retryStartedTask(now, old)

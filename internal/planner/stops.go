@@ -12,7 +12,8 @@ import (
 // A fence or a rejection discards the result of a program whose JobEndReport is still in transit. So a program that
 // lacks power is stopped in two transactions. The first takes its reservation, which is all that a limit or a quota needs.
 // The second follows the cell's answer: a JobEndReport keeps the instance, and a StopReport ends it.
-// A cell that stays silent is lost, and a deferred task is rejected before its deadline without an answer.
+// Without an answer, the task restarts as soon as its cell is unreachable and another can take it. It is rejected at
+// RejectionMargin before its deadline, unless it is still accepted and its cell is connected.
 
 // requestStop begins that stop in task, a new record. It returns false, and changes nothing, if the caller must decide at once.
 func (p *Planner) requestStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
@@ -41,10 +42,35 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 	if refusal != nil || old.PendingStop == nil {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
-	task, stop := lifecycle.CopyTask(old), old.PendingStop
+	task := lifecycle.CopyTask(old)
 	task.PendingStop = nil
-	p.decideStoppedTask(now, task, lifecycle.NewCause(stop.Reason, stop.Resource, stop.Requested, stop.Available), task.Spec.ForbidSuspension)
+	p.decideStoppedTask(now, task, getStopCause(old), task.Spec.ForbidSuspension)
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// getStopCause returns the cause of the task's pending stop.
+func getStopCause(task *ledgerpb.Task) lifecycle.Cause {
+	stop := task.PendingStop
+	return lifecycle.NewCause(stop.Reason, stop.Resource, stop.Requested, stop.Available)
+}
+
+// retryStoppedTask fences old, which has a pending stop, if its cell is unreachable and it can restart on another.
+// The delay of the next attempt grows with the age of the stop, and halves toward the latest restart.
+func (p *Planner) retryStoppedTask(now int64, w *waiter, old *ledgerpb.Task) {
+	task := lifecycle.CopyTask(old)
+	lifecycle.ReleaseCell(now, task)
+	p.trimExtension(task)
+	switch slack := lifecycle.ComputeExpiry(task) - now; {
+	case slack <= 0:
+		p.setRetry(w, Never)
+	case lifecycle.IsConnected(p.state, old.Cell):
+		p.setRetry(w, now+minRetryDelay)
+	default:
+		p.setRetry(w, now+max(minRetryDelay, min(now-old.WorkTime, slack)/2))
+		if lifecycle.DecideTask(now, task, getStopCause(old)); p.nominateTask(now, task, w.owner).cell != nil {
+			_ = p.committer.CommitTasks(now, task)
+		}
+	}
 }
 
 // decideStoppedTask defers or rejects task, a new record of an instance without a reservation.

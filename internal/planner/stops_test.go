@@ -33,11 +33,14 @@ func (d *dataPlane) submitCritical(tenant string, power, memoryBytes int64) {
 }
 
 // submitStoppableProgram starts a program of 50 s that no cell but p0-c0 can run.
-func (d *dataPlane) submitStoppableProgram(slack int64, forbidsSuspension bool) uint64 {
+func (d *dataPlane) submitStoppableProgram(slack int64, forbidsSuspension bool, edits ...func(*pb.Spec)) uint64 {
 	d.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: "p0-c1"}}, pb.Refusal_REFUSAL_NONE)
 	return d.submit("p0-c0", asProgram(1), func(spec *pb.Spec) {
 		spec.Duration, spec.MaxDuration, spec.Deadline = 50*second, 50*second, d.now+50*second+slack
 		spec.ForbidSuspension, spec.Platforms, spec.MemoryBytes, spec.StateBytes = forbidsSuspension, []string{"p0"}, 3<<58, 1_000
+		for _, edit := range edits {
+			edit(spec)
+		}
 	})
 }
 
@@ -155,6 +158,53 @@ func TestStopOnSilentCellEndsWithoutAnAnswer(t *testing.T) {
 		}
 		if d.advance(second); d.state.Task(id) != nil {
 			t.Errorf("task = %v, expected a rejection 3 s before its deadline", d.state.Task(id))
+		}
+	})
+}
+
+func TestStoppedJobOnSilentPlatformIsDecidedInTime(t *testing.T) {
+	// startSilentStop leaves a job of 50 s with a pending stop on a platform that has just become silent.
+	startSilentStop := func(t *testing.T, slack int64, platforms ...string) (*dataPlane, uint64) {
+		d := newConfirmingDataPlane(t)
+		id := d.submitStoppableProgram(slack, true, func(spec *pb.Spec) { spec.Platforms = platforms })
+		cutAllPower(d, id)
+		d.silencePlatform("p0")
+		return d, id
+	}
+	for _, slack := range []int64{6 * second, hour} {
+		t.Run(fmt.Sprint("another platform can take it with slack=", slack), func(t *testing.T) {
+			d, id := startSilentStop(t, slack)
+
+			d.advance(4 * second)
+
+			if task := d.state.Task(id); !ledger.IsStarted(task) || task.Cell[:2] != "p1" {
+				t.Errorf("task = %v, expected an instance on p1", task)
+			}
+		})
+	}
+	t.Run("no other platform can take it", func(t *testing.T) {
+		d, id := startSilentStop(t, 10*second, "p0")
+
+		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
+			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
+		}
+		if d.advance(second); d.state.Task(id) != nil {
+			t.Errorf("task = %v, expected a rejection 3 s before its deadline", d.state.Task(id))
+		}
+	})
+	t.Run("another platform returns to service", func(t *testing.T) {
+		d, id := startSilentStop(t, hour)
+		for _, cell := range []string{"p1-c0", "p1-c1"} {
+			d.publishSafetyShare(cell)
+		}
+		if d.advance(20 * second); d.state.Task(id).Epoch != 1 {
+			t.Fatalf("task = %v, expected its first instance while no cell has power", d.state.Task(id))
+		}
+
+		d.publish("p1-c0", false)
+
+		if d.advance(15 * second); d.state.Task(id).Cell != "p1-c0" {
+			t.Errorf("task = %v, expected an instance on p1-c0", d.state.Task(id))
 		}
 	})
 }
