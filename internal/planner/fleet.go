@@ -233,8 +233,8 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		return
 	}
 	cell := f.cells.Get(task.Cell)
-	addReservation(f.all.plan.supply, task.Reservation, sign)
-	addReservation(cell.platform.plan.supply, task.Reservation, sign)
+	addReservation(f.all.plan.supply, task, sign)
+	addReservation(cell.platform.plan.supply, task, sign)
 	cell.obligations.countTask(task, sign)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power

@@ -76,16 +76,17 @@ func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
 	return saveTime
 }
 
-// computeEarliestOverrunSave returns until when a restarted instance of an overrunning job runs before it saves again: for half
-// of the reservation with which it started, or for minExtension if that leaves its whole grace period. It is 0 for any other instance.
+// computeEarliestOverrunSave returns until when a restarted instance of an overrunning job runs before it saves again: for half of the
+// reservation with which it started. If that has room for its grace period and minUnsavedTime, it runs for at most minExtension,
+// and keeps the whole grace period. It is 0 for any other instance.
 func computeEarliestOverrunSave(task *ledgerpb.Task) int64 {
 	if task.Epoch <= 1 || len(task.Reservation) == 0 || task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED {
 		return 0
 	}
 	start, end := task.Reservation[0].Start, lifecycle.GetReservationEnd(task)
 	runTime := (end - start) / 2
-	if end-start >= minExtension+task.Spec.StopGracePeriod {
-		runTime = min(runTime, minExtension)
+	if spareTime := end - start - task.Spec.StopGracePeriod; spareTime >= minUnsavedTime {
+		runTime = min(runTime, minExtension, spareTime)
 	}
 	return start + runTime
 }

@@ -98,13 +98,48 @@ func TestSuspendedOverrunAsksOtherShardsForQuota(t *testing.T) {
 }
 
 func TestStopReserveLeavesTheNextTaskLikely(t *testing.T) {
+	for name, platform := range map[string]string{"power": "p0", "quota": "p1"} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			if name == "quota" {
+				s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2000 * watt})
+			}
+			s.submit("job", 1500, 15*second, hour, mayOverrun, withoutSuspension, onPlatform("p0"), withGracePeriod(30*second))
+			earliestStart := s.now + 20*second
+
+			decision := s.submit("next", 1500, minute, 85*second, onPlatform(platform), startingAt(earliestStart)).Decision
+
+			expectEqual(t, "window_unlikely", decision.WindowUnlikely, false)
+			expectEqual(t, "window_start", decision.WindowStart, earliestStart)
+			s.advance(21 * second)
+			s.expectStatus("next", pb.Status_STATUS_STARTED)
+		})
+	}
+}
+
+func TestTaskThatMustStartBeforeAStopReserveIsUnlikely(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("job", 1500, 15*second, hour, mayOverrun, withoutSuspension, onPlatform("p0"), withGracePeriod(30*second))
-	decision := s.submit("next", 1500, minute, 85*second, onPlatform("p0"), startingAt(s.now+20*second)).Decision
 
-	var err error
-	if decision.WindowUnlikely {
-		err = fmt.Errorf("decision = %v, expected a likely window", decision)
-	}
-	require.ExpectedFailure(t, "stop-reserve-defers-next-task", err)
+	decision := s.submit("next", 1500, minute, 70*second, onPlatform("p0")).Decision
+
+	expectEqual(t, "window_unlikely", decision.WindowUnlikely, true)
+}
+
+func TestRestartedOverrunKeepsAGracePeriodThatFits(t *testing.T) {
+	const gracePeriod = 30 * second
+	s := newTestShard(t, 3, 1)
+	bookingStart := s.now + 37_500
+	s.submit("cancelled", 1500, second, 37_400, onPlatform("p0"), startingAt(s.now+35_500))
+	s.submit("booking", 1500, 600*second, 650*second, onPlatform("p0"), startingAt(bookingStart))
+	s.submit("job", 1500, 4*second, 600*second, mayOverrun, withoutSuspension, onPlatform("p0"), withGracePeriod(gracePeriod))
+	s.advanceEndless("job", 6*second)
+	s.cancel("cancelled")
+	s.handOff("job", 6*second)
+
+	s.advanceEndless("job", second)
+	expectEqual(t, "move after 1 s", s.tasks["job"].Move, nil)
+	s.advanceEndless("job", bookingStart-gracePeriod+100-s.now)
+
+	s.expectSave("job")
 }

@@ -42,7 +42,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
 		return
 	}
-	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, lifecycle.GetReservationEnd(task), task.Spec.Power, computeQuotaWork(task)}
+	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}
 	if ledger.IsStarted(task) {
 		item.order++
 	}

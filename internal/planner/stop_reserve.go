@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -15,6 +16,21 @@ func getStopReserve(spec *ledgerpb.Spec) int64 {
 		return 0
 	}
 	return ledger.OverrunGrace + spec.StopGracePeriod
+}
+
+// computeExpectedEnd returns when the task frees its reservation if its job exits after its duration: at the start of its stop reserve.
+func computeExpectedEnd(task *ledgerpb.Task) int64 {
+	end, reserve := lifecycle.GetReservationEnd(task), getStopReserve(task.Spec)
+	if reserve == 0 || len(task.Reservation) == 0 || ledger.IsOverrunning(task) {
+		return end
+	}
+	last, start := task.Reservation[len(task.Reservation)-1], task.Reservation[0].Start
+	if ledger.IsStarted(task) {
+		start = task.WorkTime
+	}
+	neededWork := ledger.ComputeTotalWork(task) - task.WorkDone + task.Spec.Power*lifecycle.GetPaddingTime(task)
+	spareTime := (ledger.SumWork(task.Reservation, start, Never) - neededWork) / max(1, last.Power)
+	return end - max(0, min(spareTime, reserve, last.End-last.Start))
 }
 
 // addStopReserve lengthens profile, a fit of demand, by as much of the task's stop reserve as is free in budget before the deadline.

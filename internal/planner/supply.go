@@ -7,13 +7,15 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// addReservation subtracts segments from supply, which may be nil, multiplied by sign.
-func addReservation(supply *fluid.Supply, segments []*ledgerpb.Segment, sign int64) {
+// addReservation subtracts the task's reservation until its expected end from supply, which may be nil, multiplied by sign.
+func addReservation(supply *fluid.Supply, task *ledgerpb.Task, sign int64) {
+	segments := task.Reservation
 	if supply == nil || len(segments) == 0 {
 		return
 	}
 	// The changes are rounded to a part of the profile's length, and those that then coincide are one update.
-	tolerance := (segments[len(segments)-1].End - segments[0].Start) / supplyPrecisionDivisor
+	end := computeExpectedEnd(task)
+	tolerance := (end - segments[0].Start) / supplyPrecisionDivisor
 	changeTime, change := roundDown(segments[0].Start, tolerance), int64(0)
 	addChange := func(time, power int64) {
 		if time > changeTime {
@@ -25,7 +27,7 @@ func addReservation(supply *fluid.Supply, segments []*ledgerpb.Segment, sign int
 	for _, segment := range segments {
 		power := sign * toWatts(segment.Power)
 		addChange(roundDown(segment.Start, tolerance), -power)
-		addChange(-roundDown(-segment.End, tolerance), power)
+		addChange(-roundDown(-min(segment.End, end), tolerance), power)
 	}
 	supply.AddChange(changeTime, change)
 }
@@ -90,7 +92,7 @@ func (p *pool) getSupply(now int64) *fluid.Supply {
 			replaceSupplyLimits(nil, cell.Record, p.plan.supply)
 			for task := range cell.Tasks() {
 				if task.Cell == cell.name {
-					addReservation(p.plan.supply, task.Reservation, 1)
+					addReservation(p.plan.supply, task, 1)
 				}
 			}
 		}

@@ -186,7 +186,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 	}
 	if len(task.Reservation) > 0 {
 		watts := sign * toWatts(task.Spec.Power)
-		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * lifecycle.GetReservationEnd(task)})
+		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * computeExpectedEnd(task)})
 	}
 }
 
