@@ -244,6 +244,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |
+| A restarted overrun lost half of a grace period that fitted | [bug-restarted-overrun-loses-grace](bug-restarted-overrun-loses-grace.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
