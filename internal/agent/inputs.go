@@ -23,7 +23,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// errUnreserved ends the staging ahead of a move whose task has not reserved its unpacked size, as after an upgrade. The new instance reserves it.
+// errUnreserved ends the staging ahead of a move that has no storage for it, as when the task has not reserved
+// its unpacked size after an upgrade. The new instance completes the staging.
 var errUnreserved = errors.New("the move reserves too little storage")
 
 // stageInputs gives the job its inputs and its image. It outlasts an outage of the servers or of the holders.
@@ -32,7 +33,7 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 		return nil
 	}
 	for failureCount := 0; ; failureCount++ {
-		err = w.staging.Stage(ctx, task, &w.job, func(byteCount int64) error { return w.cell.reserveUnpackedBytes(ctx, task, byteCount) })
+		err = w.staging.Stage(ctx, task, &w.job, func(byteCount int64) error { return w.reserveUnpackedBytes(ctx, task, byteCount) })
 		switch code := status.Code(err); {
 		case errors.Is(err, inputs.ErrUnusable), code == codes.NotFound, code == codes.DataLoss:
 			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
@@ -50,6 +51,10 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 func (w *workspace) stageArrival(ctx context.Context, task *ledgerpb.Task) error {
 	w.cell.applyInput(func(int64) { w.isStagingArrival = true })
 	err := w.stageInputs(ctx, task)
+	if err != nil && w.usesTransitStorage {
+		w.staging.Release()
+		w.usesTransitStorage = false
+	}
 	w.cell.applyInput(func(int64) { w.isStagingArrival, w.hasAttemptedStaging, w.stagingErr = false, true, err })
 	return err
 }
@@ -76,14 +81,33 @@ func (c *cell) awaitStaging(ctx context.Context, id checkpoint.ObjectID) error {
 
 // reserveUnpackedBytes waits until the ledger reserves byteCount for the unpacked inputs of task. If this
 // cell lacks that storage, the planner fences the instance, which cancels ctx. The target of a move cannot ask.
-func (c *cell) reserveUnpackedBytes(ctx context.Context, task *ledgerpb.Task, byteCount int64) error {
+func (w *workspace) reserveUnpackedBytes(ctx context.Context, task *ledgerpb.Task, byteCount int64) error {
+	c := w.cell
 	if byteCount <= task.Spec.UnpackedBytes {
-		return nil
+		return w.acquireTransitStorage(ctx, task)
 	} else if task.Cell != c.name {
 		return fmt.Errorf("%w: the inputs unpack to %d bytes, and unpacked_bytes=%d", errUnreserved, byteCount, task.Spec.UnpackedBytes)
 	}
 	c.applyInput(func(int64) { c.core.RequestUnpackedBytes(task.Id, task.Epoch, byteCount) })
 	return c.waitUntil(ctx, func() bool { return c.core.MayUnpack(task.Id, task.Epoch) })
+}
+
+// acquireTransitStorage waits until no version is in transit, if task moves here with SharesStorage and has not unpacked its inputs yet.
+func (w *workspace) acquireTransitStorage(ctx context.Context, task *ledgerpb.Task) error {
+	c := w.cell
+	if task.Cell == c.name || !task.Move.GetSharesStorage() || w.usesTransitStorage {
+		return nil
+	}
+	var admission core.UnpackingAdmission
+	err := c.waitUntil(ctx, func() bool {
+		admission = c.core.AdmitArrivalUnpacking(task.Id)
+		return admission != core.UnpackingDelayed
+	})
+	if admission == core.UnpackingRefused {
+		return fmt.Errorf("%w: it has shares_storage, and its handoff precedes the staging", errUnreserved)
+	}
+	w.usesTransitStorage = err == nil
+	return err
 }
 
 // measurementTimeout bounds what measureArtifact adds to the last call of an upload, which the Python client awaits for 30 s.

@@ -124,7 +124,9 @@ func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 
 // shouldDelayReceipt reports whether the source of the task's move should wait for its preparation on this cell. It requires the mutex.
 func (c *cell) shouldDelayReceipt(taskID uint64) bool {
-	if w := c.workspaces[taskID]; w != nil && w.isStagingArrival && c.core.FindTask(taskID).GetMove().GetSkipsStaging() {
+	// With SharesStorage, the staging waits for the end of this push.
+	move := c.core.FindTask(taskID).GetMove()
+	if w := c.workspaces[taskID]; w != nil && w.isStagingArrival && (move.GetSkipsStaging() || move.GetSharesStorage()) {
 		return false
 	}
 	return c.core.IsPreparing(taskID)

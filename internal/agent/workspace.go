@@ -52,6 +52,8 @@ type workspace struct {
 	initialShortageCount int64
 	// hasUnstoredResult is set from the writing of an exitRecord until the capture of the result.
 	hasUnstoredResult bool
+	// usesTransitStorage is set once the core has admitted the unpacking ahead of a move with SharesStorage.
+	usesTransitStorage bool
 
 	// Guarded by the cell's mutex.
 	epoch                 uint64

@@ -29,3 +29,10 @@ func CanHost(cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
 	version := cell.Agent.GetProtocolVersion()
 	return version >= AgentProtocol || version >= GetRequiredProtocol(task.Spec)
 }
+
+// CanShareStorage reports whether task, if it has started, may move to the named cell with Move.SharesStorage.
+// Both agents must know that field, which the same release has added as Agent.ConfirmsStops.
+func (s *State) CanShareStorage(task *ledgerpb.Task, targetName string) bool {
+	isSupported := func(cellName string) bool { return s.Cell(cellName).Record.Agent.GetConfirmsStops() }
+	return task.Spec.CoveredUnpackedBytes > 0 && IsStarted(task) && isSupported(task.Cell) && isSupported(targetName)
+}

@@ -21,9 +21,9 @@ func CoverUnpackedBytes(spec *ledgerpb.Spec) {
 }
 
 // GetUnpackedStorage returns what the unpacked inputs of task, which may be nil, add to its object on the named
-// cell. The target of a move needs all of their size, because it receives a version while it unpacks.
+// cell. The target of a move without SharesStorage needs all of their size, because it may receive a version while it unpacks.
 func GetUnpackedStorage(task *ledgerpb.Task, cellName string) int64 {
-	if IsStarted(task) && task.Cell != cellName {
+	if IsStarted(task) && task.Cell != cellName && !task.Move.GetSharesStorage() {
 		return task.Spec.UnpackedBytes
 	}
 	return getInstanceStorage(task.GetSpec())

@@ -26,7 +26,9 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	if !ledger.NeedsObject(task.Spec) {
 		return footprint
 	}
-	footprint.Storage = ledger.GetUnpackedStorage(task, cell.name)
+	if !p.state.CanShareStorage(task, cell.name) {
+		footprint.Storage = ledger.GetUnpackedStorage(task, cell.name)
+	}
 	object := p.state.Object(task.Id)
 	if ledger.FindReplica(object, cell.name) != nil {
 		return footprint

@@ -28,24 +28,3 @@ func TestReservedWindowHoldsTheStorageOfUnpackedInputs(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "window-lacks-unpacked-storage", violation)
 }
-
-func TestDrainMovesAJobToACellWithTheSameStorage(t *testing.T) {
-	const unitBytes = 1000
-	s := newTestShard(t, 3, 1)
-	for index := range 3 {
-		s.register(fmt.Sprintf("p%d-c0", index), &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 17 * unitBytes, ProtocolVersion: ledger.AgentProtocol})
-	}
-	task := s.submit("job", 10, 10*minute, hour, asProgramWithState(5*unitBytes), func(spec *pb.Spec) {
-		spec.Inputs = []*pb.Input{{Artifact: "tree", SizeBytes: 4 * unitBytes, Form: pb.InputForm_INPUT_FORM_DIRECTORY}}
-	})
-	s.execute(newUnpackingCommand(task, 6*unitBytes))
-	s.expectFirstInstanceRunning("job")
-
-	s.drain(task.Cell)
-
-	var violation error
-	if s.tasks["job"].Move.GetTarget() == "" {
-		violation = fmt.Errorf("the job stays on %s", task.Cell)
-	}
-	require.ExpectedFailure(t, "move-needs-more-unpacked-storage", violation)
-}

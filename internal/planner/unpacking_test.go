@@ -123,3 +123,41 @@ func TestSizeFromAnUploadUsesTheReservationOfItsArchive(t *testing.T) {
 	})
 	expectEqual(t, "storage of the job's cell", s.state.Cell(task.Cell).ReservedStorage, 2700)
 }
+
+func TestDrainMovesAJobToACellWithTheSameStorage(t *testing.T) {
+	const unitBytes = 1000
+	for name, test := range map[string]struct {
+		storageUnits                   int64
+		isEarlierRelease               bool
+		expectsMove, expectsSharedMove bool
+	}{
+		"storage of a start":                  {17, false, true, true},
+		"storage to unpack and receive":       {20, false, true, false},
+		"earlier release, storage of a start": {17, true, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			for index := range 3 {
+				s.register(fmt.Sprintf("p%d-c0", index), &pb.Agent{
+					DiskId: 1, BootId: 1, StorageBytes: test.storageUnits * unitBytes, ProtocolVersion: ledger.AgentProtocol, ConfirmsStops: !test.isEarlierRelease,
+				})
+			}
+			task := s.submit("job", 10, 10*minute, hour, asProgramWithState(5*unitBytes), func(spec *pb.Spec) {
+				spec.Inputs = []*pb.Input{{Artifact: "tree", SizeBytes: 4 * unitBytes, Form: pb.InputForm_INPUT_FORM_DIRECTORY}}
+			})
+			s.execute(newUnpackingCommand(task, 6*unitBytes))
+			s.expectFirstInstanceRunning("job")
+
+			s.drain(task.Cell)
+
+			move := s.tasks["job"].Move
+			expectEqual(t, "whether the job moves", move.GetTarget() != "", test.expectsMove)
+			expectEqual(t, "shares_storage", move.GetSharesStorage(), test.expectsSharedMove)
+			for cell := range s.state.Cells("") {
+				if vacancy := cell.GetVacancy().Storage; vacancy < 0 {
+					t.Errorf("cell %s has %d vacant bytes", cell.Name, vacancy)
+				}
+			}
+		})
+	}
+}

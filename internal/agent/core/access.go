@@ -40,7 +40,7 @@ func (c *Cell) GetDataBytes(objectID uint64) int64 {
 // versions older than the acknowledged one.
 func (c *Cell) BeginPush(objectID uint64, peerCell string) (replicaToken uint64) {
 	o := c.findObject(objectID)
-	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) || o.isDeleting() {
+	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) || o.isDeleting() || c.isUnpackingArrival(objectID) {
 		return 0
 	}
 	o.markStored()

@@ -39,6 +39,8 @@ type job struct {
 	directoryOwner *ledgerpb.Task
 	// prepared is the newest version written to those directories ahead of a move to this cell. It is empty if only the inputs are staged.
 	prepared *ledgerpb.Content
+	// isUnpackingArrival is set while operation unpacks inputs in the storage of a version in transit; see AdmitArrivalUnpacking.
+	isUnpackingArrival bool
 
 	// hasUnsavedLogs is set if those directories hold logs that no result has committed.
 	hasUnsavedLogs bool
@@ -213,7 +215,7 @@ func (c *Cell) removeInstance(j *job) {
 func (c *Cell) advanceAbsentJob(j *job) {
 	switch {
 	case j.operation != nil:
-		if j.task == nil && j.operation.Kind == OperationPrepare {
+		if j.task == nil && j.operation.Kind == OperationPrepare || j.isUnpackingArrival && j.task.GetMove().GetSkipsStaging() {
 			c.cancelOperation(j)
 		}
 	case j.directoryOwner != nil && (j.task == nil || j.prepared == nil):
@@ -313,7 +315,7 @@ func (c *Cell) cancelOperation(j *job) {
 
 func (c *Cell) completeJobOperation(j *job, result Result) {
 	operation := j.operation
-	j.operation = nil
+	j.operation, j.isUnpackingArrival = nil, false
 	c.countStaging(operation, -1)
 	if o := c.findObject(j.id); o != nil {
 		c.queueObject(o)

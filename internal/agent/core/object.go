@@ -286,6 +286,9 @@ func (c *Cell) releaseAbandonedData(o *object) {
 }
 
 func (c *Cell) startObjectOperation(o *object, operation *Operation) {
+	if operation.Kind == OperationFetch && c.isUnpackingArrival(o.id) {
+		return // completeJobOperation queues the object again.
+	}
 	operation.ID = o.id
 	o.operation = operation
 	o.isCancelled = false

@@ -53,3 +53,33 @@ func (c *Cell) applyUnpackingRefusal(number uint64, refusal ledgerpb.Refusal) bo
 	}
 	return false
 }
+
+// UnpackingAdmission is the result of AdmitArrivalUnpacking.
+type UnpackingAdmission uint8
+
+const (
+	// UnpackingDelayed means that a version is in transit, and the caller should ask again.
+	UnpackingDelayed UnpackingAdmission = iota
+	// UnpackingAdmitted means that the cell receives no version of the task until the OperationPrepare has completed.
+	UnpackingAdmitted
+	// UnpackingRefused means that the handoff has precedence, and the new instance unpacks the inputs.
+	UnpackingRefused
+)
+
+// AdmitArrivalUnpacking decides whether the OperationPrepare of a task that moves here with SharesStorage may unpack its inputs now.
+func (c *Cell) AdmitArrivalUnpacking(taskID uint64) UnpackingAdmission {
+	j, o := c.findJob(taskID), c.findObject(taskID)
+	switch {
+	case !c.IsPreparing(taskID) || !requiresStaging(j.task):
+		return UnpackingRefused
+	case o != nil && (o.pushCount > 0 || o.operation != nil && o.operation.Kind == OperationFetch):
+		return UnpackingDelayed
+	}
+	j.isUnpackingArrival = true
+	return UnpackingAdmitted
+}
+
+func (c *Cell) isUnpackingArrival(taskID uint64) bool {
+	j := c.findJob(taskID)
+	return j != nil && j.isUnpackingArrival
+}

@@ -279,8 +279,10 @@ type Transaction struct {
 	RequeuedTask *Task `protobuf:"bytes,80,opt,name=requeued_task,json=requeuedTask,proto3" json:"requeued_task,omitempty"`
 	// The last decision of requeued_task as clients saw it, if a restore has raised the version in that record.
 	RequeuedDecision *Decision `protobuf:"bytes,85,opt,name=requeued_decision,json=requeuedDecision,proto3" json:"requeued_decision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only in a log entry, for the tasks that amend a large spec and omit it. Empty before version 3 of the directory.
+	SpecUpdates   []*SpecUpdate `protobuf:"bytes,160,rep,name=spec_updates,json=specUpdates,proto3" json:"spec_updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -400,6 +402,13 @@ func (x *Transaction) GetRequeuedTask() *Task {
 func (x *Transaction) GetRequeuedDecision() *Decision {
 	if x != nil {
 		return x.RequeuedDecision
+	}
+	return nil
+}
+
+func (x *Transaction) GetSpecUpdates() []*SpecUpdate {
+	if x != nil {
+		return x.SpecUpdates
 	}
 	return nil
 }
@@ -845,6 +854,77 @@ func (x *Amendment) GetMayOverrun() bool {
 	return false
 }
 
+// SpecUpdate has the fields in which an amended spec differs from its predecessor.
+type SpecUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index in Transaction.tasks.
+	TaskIndex uint32     `protobuf:"varint,1,opt,name=task_index,json=taskIndex,proto3" json:"task_index,omitempty"`
+	Amendment *Amendment `protobuf:"bytes,2,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// As in Spec.
+	Original      *Amendment `protobuf:"bytes,3,opt,name=original,proto3" json:"original,omitempty"`
+	Revision      uint32     `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpecUpdate) Reset() {
+	*x = SpecUpdate{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpecUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpecUpdate) ProtoMessage() {}
+
+func (x *SpecUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpecUpdate.ProtoReflect.Descriptor instead.
+func (*SpecUpdate) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SpecUpdate) GetTaskIndex() uint32 {
+	if x != nil {
+		return x.TaskIndex
+	}
+	return 0
+}
+
+func (x *SpecUpdate) GetAmendment() *Amendment {
+	if x != nil {
+		return x.Amendment
+	}
+	return nil
+}
+
+func (x *SpecUpdate) GetOriginal() *Amendment {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *SpecUpdate) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Cancellation is the value of a setting. It cancels the tenant's tasks that match every field that is set.
 type Cancellation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -867,7 +947,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +959,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +972,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cancellation) GetTenant() string {
@@ -970,7 +1050,7 @@ type Ciphertext struct {
 
 func (x *Ciphertext) Reset() {
 	*x = Ciphertext{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1062,7 @@ func (x *Ciphertext) String() string {
 func (*Ciphertext) ProtoMessage() {}
 
 func (x *Ciphertext) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1075,7 @@ func (x *Ciphertext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
 func (*Ciphertext) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ciphertext) GetKeyIndex() uint32 {
@@ -1031,7 +1111,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1123,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1136,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Input) GetArtifact() string {
@@ -1121,7 +1201,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1213,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1226,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Usage) GetCpuTime() int64 {
@@ -1183,7 +1263,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1275,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1288,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ownership) GetClaimedAt() int64 {
@@ -1237,7 +1317,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1329,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1342,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1299,7 +1379,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1391,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1404,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Segment) GetStart() int64 {
@@ -1427,7 +1507,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1519,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1532,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1768,7 +1848,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1860,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1873,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -1859,7 +1939,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1951,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1964,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -1923,7 +2003,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2015,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2028,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -1990,7 +2070,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2082,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2095,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -2070,7 +2150,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2162,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2175,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -2164,7 +2244,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2256,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2269,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -2330,7 +2410,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2422,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2435,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -2399,7 +2479,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2491,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2504,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2505,7 +2585,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2597,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2610,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -2637,14 +2717,17 @@ type Move struct {
 	// If nonzero, the job is paused by this time even if Spec.stop_grace_period has not passed.
 	GraceDeadline int64 `protobuf:"varint,9,opt,name=grace_deadline,json=graceDeadline,proto3" json:"grace_deadline,omitempty"`
 	// The source is failing, so the handoff does not wait until the target has staged the task's inputs.
-	SkipsStaging  bool `protobuf:"varint,150,opt,name=skips_staging,json=skipsStaging,proto3" json:"skips_staging,omitempty"`
+	SkipsStaging bool `protobuf:"varint,150,opt,name=skips_staging,json=skipsStaging,proto3" json:"skips_staging,omitempty"`
+	// The target reserves only the job's footprint, in which Spec.covered_unpacked_bytes holds either the archives or a version
+	// in transit. It therefore receives no version while it unpacks, and unpacks after the handoff if skips_staging is set.
+	SharesStorage bool `protobuf:"varint,151,opt,name=shares_storage,json=sharesStorage,proto3" json:"shares_storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2739,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2752,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -2742,6 +2825,13 @@ func (x *Move) GetSkipsStaging() bool {
 	return false
 }
 
+func (x *Move) GetSharesStorage() bool {
+	if x != nil {
+		return x.SharesStorage
+	}
+	return false
+}
+
 // Object is replicated data in the cells' chunk stores: the checkpoint or
 // result of the task with the same id, or an uploaded artifact.
 type Object struct {
@@ -2787,7 +2877,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2889,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2902,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Object) GetId() uint64 {
@@ -2948,7 +3038,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3050,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3063,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -3029,7 +3119,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3131,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3144,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replica) GetCell() string {
@@ -3172,7 +3262,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3274,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3287,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cell) GetName() string {
@@ -3332,7 +3422,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3434,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3447,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -3392,7 +3482,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3494,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3507,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -3445,7 +3535,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3547,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3560,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -3517,7 +3607,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3619,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3632,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Agent) GetAddress() string {
@@ -3673,7 +3763,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3775,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3788,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -3881,7 +3971,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3983,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3996,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -3935,7 +4025,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4037,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4050,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4016,7 +4106,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4118,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4131,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4150,7 +4240,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4252,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4265,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4225,7 +4315,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4327,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4340,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Quota) GetTenant() string {
@@ -4323,7 +4413,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4425,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4438,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Setting) GetKey() string {
@@ -4386,7 +4476,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4488,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4501,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4446,7 +4536,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xcc\x04\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x8a\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4460,7 +4550,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
-	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\"\xb1\n" +
+	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
+	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xb1\n" +
 	"\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
@@ -4514,7 +4605,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12!\n" +
 	"\fmax_duration\x18\x03 \x01(\x03R\vmaxDuration\x12\x1f\n" +
 	"\vmay_overrun\x18\x04 \x01(\bR\n" +
-	"mayOverrun\"\xa8\x02\n" +
+	"mayOverrun\"\xb3\x01\n" +
+	"\n" +
+	"SpecUpdate\x12\x1d\n" +
+	"\n" +
+	"task_index\x18\x01 \x01(\rR\ttaskIndex\x125\n" +
+	"\tamendment\x18\x02 \x01(\v2\x17.umbra.ledger.AmendmentR\tamendment\x123\n" +
+	"\boriginal\x18\x03 \x01(\v2\x17.umbra.ledger.AmendmentR\boriginal\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\rR\brevision\"\xa8\x02\n" +
 	"\fCancellation\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -4701,7 +4799,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xe5\x02\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\x8d\x03\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -4714,7 +4812,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
 	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\x12$\n" +
-	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\"\xe7\x04\n" +
+	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
+	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\"\xe7\x04\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -4919,7 +5018,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -4929,124 +5028,128 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Spec)(nil),              // 5: umbra.ledger.Spec
 	(*Pipeline)(nil),          // 6: umbra.ledger.Pipeline
 	(*Amendment)(nil),         // 7: umbra.ledger.Amendment
-	(*Cancellation)(nil),      // 8: umbra.ledger.Cancellation
-	(*Ciphertext)(nil),        // 9: umbra.ledger.Ciphertext
-	(*Input)(nil),             // 10: umbra.ledger.Input
-	(*Usage)(nil),             // 11: umbra.ledger.Usage
-	(*Ownership)(nil),         // 12: umbra.ledger.Ownership
-	(*Verdict)(nil),           // 13: umbra.ledger.Verdict
-	(*Segment)(nil),           // 14: umbra.ledger.Segment
-	(*Task)(nil),              // 15: umbra.ledger.Task
-	(*Recovery)(nil),          // 16: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 17: umbra.ledger.EngineFault
-	(*Image)(nil),             // 18: umbra.ledger.Image
-	(*Engine)(nil),            // 19: umbra.ledger.Engine
-	(*Restart)(nil),           // 20: umbra.ledger.Restart
-	(*Decision)(nil),          // 21: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 22: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 23: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 24: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 25: umbra.ledger.Move
-	(*Object)(nil),            // 26: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 27: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 28: umbra.ledger.Replica
-	(*Cell)(nil),              // 29: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 30: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 31: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 32: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 33: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 34: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 35: umbra.ledger.FormerPublisher
-	(*LimitStep)(nil),         // 36: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 37: umbra.ledger.Policy
-	(*Expiry)(nil),            // 38: umbra.ledger.Expiry
-	(*Quota)(nil),             // 39: umbra.ledger.Quota
-	(*Setting)(nil),           // 40: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
-	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 43: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 44: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 45: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 46: umbra.v1.ArrayElement
-	(v1.Outcome)(0),           // 47: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 48: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 49: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 50: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 51: umbra.v1.Output
+	(*SpecUpdate)(nil),        // 8: umbra.ledger.SpecUpdate
+	(*Cancellation)(nil),      // 9: umbra.ledger.Cancellation
+	(*Ciphertext)(nil),        // 10: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 11: umbra.ledger.Input
+	(*Usage)(nil),             // 12: umbra.ledger.Usage
+	(*Ownership)(nil),         // 13: umbra.ledger.Ownership
+	(*Verdict)(nil),           // 14: umbra.ledger.Verdict
+	(*Segment)(nil),           // 15: umbra.ledger.Segment
+	(*Task)(nil),              // 16: umbra.ledger.Task
+	(*Recovery)(nil),          // 17: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 18: umbra.ledger.EngineFault
+	(*Image)(nil),             // 19: umbra.ledger.Image
+	(*Engine)(nil),            // 20: umbra.ledger.Engine
+	(*Restart)(nil),           // 21: umbra.ledger.Restart
+	(*Decision)(nil),          // 22: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 23: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 24: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 25: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 26: umbra.ledger.Move
+	(*Object)(nil),            // 27: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 28: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 29: umbra.ledger.Replica
+	(*Cell)(nil),              // 30: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 31: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 32: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 33: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 34: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 35: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 36: umbra.ledger.FormerPublisher
+	(*LimitStep)(nil),         // 37: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 38: umbra.ledger.Policy
+	(*Expiry)(nil),            // 39: umbra.ledger.Expiry
+	(*Quota)(nil),             // 40: umbra.ledger.Quota
+	(*Setting)(nil),           // 41: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 42: umbra.ledger.AuditRecord
+	nil,                       // 43: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 44: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
+	(v1.Outcome)(0),           // 48: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 49: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 50: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 51: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 52: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	39, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	37, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
-	43, // 9: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	42, // 10: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	10, // 11: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	44, // 12: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	45, // 13: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	9,  // 14: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	6,  // 15: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	46, // 16: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	7,  // 17: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	43, // 18: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	0,  // 19: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 20: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 21: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	21, // 22: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	14, // 23: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	24, // 24: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	25, // 25: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	20, // 26: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	17, // 27: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 28: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	11, // 29: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	13, // 30: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	12, // 31: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 32: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
-	24, // 33: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 34: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	47, // 35: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	48, // 36: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	49, // 37: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 38: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	13, // 39: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	50, // 40: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 41: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 42: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	51, // 43: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	14, // 44: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	48, // 45: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 46: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 47: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 48: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 49: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 50: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 51: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 52: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 53: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 54: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	36, // 55: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 56: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 57: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 58: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 59: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 60: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 61: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 62: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 63: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	36, // 64: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 65: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 66: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	16, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	30, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	27, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	40, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	41, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	38, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	42, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	16, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	22, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	8,  // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
+	44, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	43, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	46, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	10, // 15: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	6,  // 16: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	47, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	7,  // 18: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	44, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	7,  // 20: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	7,  // 21: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	0,  // 22: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 23: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 24: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	22, // 25: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	15, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	25, // 27: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	26, // 28: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	21, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	18, // 30: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	17, // 31: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	12, // 32: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	14, // 33: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	13, // 34: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	22, // 35: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
+	25, // 36: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	24, // 37: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	48, // 38: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	49, // 39: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	50, // 40: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	23, // 41: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 42: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	51, // 43: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	19, // 44: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	24, // 45: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	52, // 46: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	15, // 47: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	49, // 48: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	24, // 49: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	29, // 50: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	28, // 51: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	24, // 52: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	24, // 53: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	24, // 54: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	34, // 55: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 56: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	35, // 57: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	37, // 58: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 59: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	31, // 60: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	32, // 61: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	33, // 62: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	34, // 63: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	20, // 64: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	36, // 65: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	37, // 66: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 67: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	40, // 68: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	40, // 69: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5054,14 +5157,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

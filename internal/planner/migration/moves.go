@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A move is aborted after minMoveTimeout milliseconds plus moveTimeoutFactor
@@ -77,6 +78,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	}
 	if ledger.NeedsObject(task.Spec) {
 		object := m.replicas.IncludeObject(transaction, task)
+		move.SharesStorage = m.mustShareStorage(now, object, task)
 		if !m.chooseChain(now, object, task) {
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
@@ -130,6 +132,20 @@ func (m *Manager) isFailing(cellName string) bool {
 // mustSkipStaging returns the Move.SkipsStaging of a move of task.
 func (m *Manager) mustSkipStaging(task *ledgerpb.Task) bool {
 	return len(task.Spec.Inputs) > 0 && m.isFailing(task.Cell)
+}
+
+// mustShareStorage returns the SharesStorage of the task's new move: whether its target lacks the storage to unpack and receive at once.
+func (m *Manager) mustShareStorage(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	name := task.Move.Target
+	if name == "" || !m.state.CanShareStorage(task, name) {
+		return false
+	}
+	requirement := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: ledger.GetUnpackedStorage(task, name)}}
+	if ledger.FindReplica(object, name) == nil {
+		requirement.Load.Storage += object.ReservedBytes
+	}
+	target := m.state.Cell(name)
+	return !requirement.Load.FitsIn(target.GetVacancy()) || !target.Timeline.CanReserve(requirement)
 }
 
 // expediteMoves sets SkipsStaging in the moves that began before cell was failing.
