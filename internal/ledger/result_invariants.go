@@ -6,12 +6,15 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// CountOutputsAhead returns how many of its outputs a job would produce again if it resumed from checkpoint, which may be nil.
-func CountOutputsAhead(checkpoint *ledgerpb.Checkpoint) uint64 {
+// CountOutputsAhead returns how many of its outputs a finished task would produce again if it resumed from its checkpoint.
+func CountOutputsAhead(finished *ledgerpb.Task) uint64 {
+	checkpoint := finished.Checkpoint
 	if len(checkpoint.GetContent().GetStateTree()) == 0 {
 		return checkpoint.GetOutputCount()
 	}
-	if checkpoint.StateEpoch != 0 { // An earlier release kept no count, but marked a state tree that repeats its predecessor's.
+	// An earlier release kept no count, but set state_epoch if a state tree equals its predecessor's. A running
+	// job's unchanged state covers its outputs. Only the result of a failure commits at or after finished_at.
+	if checkpoint.StateEpoch != 0 && finished.Status == ledgerpb.Status_STATUS_FAILED && checkpoint.CommittedAt >= finished.FinishedAt {
 		return uint64(len(checkpoint.NewOutputs))
 	}
 	return checkpoint.OutputsAheadCount

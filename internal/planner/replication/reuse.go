@@ -26,13 +26,13 @@ func (m *Manager) countConsumer(task *ledgerpb.Task, sign int) {
 	}
 }
 
-// ReopenObject adds to the transaction the object from which task, the new record of a requeued task, resumes. It returns a refusal, or nil.
+// ReopenObject adds to the transaction the object from which task, the new record of its RequeuedTask, resumes. It returns a refusal, or nil.
 func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
 	old, content := m.state.Object(task.Id), task.Checkpoint.GetContent()
 	if ledger.HasData(content) && (old == nil || len(old.Content.GetStateTree()) < len(content.StateTree)) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the checkpoint of task %q is no longer stored; submit it under a new request_id", task.RequestId)
 	}
-	if count := ledger.CountOutputsAhead(task.Checkpoint); count > 0 {
+	if count := ledger.CountOutputsAhead(transaction.RequeuedTask); count > 0 {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE,
 			"task %q has committed %d outputs that its stored state does not cover, and would produce them again; submit it under a new request_id", task.RequestId, count)
 	}
