@@ -57,6 +57,15 @@ func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
 	return change, nil
 }
 
+// ApplyCommitted is Apply for a transaction of the log. An earlier release may have proposed
+// it, so cells in maintenance lower its required copies as they did in that release.
+func (s *State) ApplyCommitted(transaction *ledgerpb.Transaction) (*Change, error) {
+	s.isApplyingCommitted = true
+	change, err := s.Apply(transaction)
+	s.isApplyingCommitted = false
+	return change, err
+}
+
 // Load installs stored records without checks, and adopts the transaction's
 // sequence and time. A cell must be loaded with or before the tasks and objects that name it.
 func (s *State) Load(transaction *ledgerpb.Transaction) *Change {

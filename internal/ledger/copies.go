@@ -28,7 +28,8 @@ func (s *State) countEligibleCells() int {
 	}
 	inServiceCount := 0
 	for cell := range s.Cells("") {
-		if cell.Record.Agent != nil && !IsLeavingService(cell.Record) && !cell.Record.Telemetry.GetDegraded() {
+		isOutOfService := IsLeavingService(cell.Record) || s.isApplyingCommitted && cell.Record.Draining
+		if cell.Record.Agent != nil && !isOutOfService && !cell.Record.Telemetry.GetDegraded() {
 			inServiceCount++
 			if inServiceCount > 2*s.durableCellCount && inServiceCount >= RequiredCopies {
 				break

@@ -29,6 +29,8 @@ type State struct {
 	readCount int64
 	// isLoadingTasks is set while the timelines batch the reservations of LoadStored.
 	isLoadingTasks bool
+	// isApplyingCommitted is set during ApplyCommitted.
+	isApplyingCommitted bool
 
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object

@@ -133,7 +133,7 @@ func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []
 	c.prefetchTransactions(transactions)
 	for index, transaction := range transactions {
 		c.state.RestoreSpecs(transaction)
-		change, err := c.state.Apply(transaction)
+		change, err := c.state.ApplyCommitted(transaction)
 		if err != nil {
 			return nil, err
 		}
