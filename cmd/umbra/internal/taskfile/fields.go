@@ -3,6 +3,7 @@ package taskfile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -210,9 +211,10 @@ func parseCheckpointMode(text string) (umbrav1.CheckpointMode, error) {
 	return 0, fmt.Errorf("%q is not process, explicit or automatic", text)
 }
 
+// parseCount accepts a fraction or an exponent if the value is whole, since a JSON or YAML writer may spell 2 as 2.0.
 func parseCount(text string) (int32, error) {
-	count, err := strconv.ParseUint(strings.TrimSpace(text), 10, 31)
-	if err != nil {
+	count, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil || count != math.Trunc(count) || count < 0 || count > math.MaxInt32 {
 		return 0, fmt.Errorf("%q is not a whole number", text)
 	}
 	return int32(count), nil

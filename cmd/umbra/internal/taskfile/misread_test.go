@@ -1,6 +1,7 @@
 package taskfile
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -49,5 +50,20 @@ func TestArtifactFlagKeepsTaskInputs(t *testing.T) {
 	require.NoError(t, task.Set(field, "scale"))
 	if inputs := task.Spec.Inputs; len(inputs) != 2 || inputs[0].Task != "tile" || inputs[1].Artifact != "scale" {
 		t.Errorf("inputs = %v, expected the task tile and the artifact scale", inputs)
+	}
+}
+
+func TestWholeNumberMayHaveAFractionOrAnExponent(t *testing.T) {
+	for _, number := range []string{"2", "2.0", "2e0", "0.2E+1"} {
+		text := fmt.Sprintf(`[{"max-attempts": %[1]s, "array": %[1]s}, {"array": {"index": 1.0, "size": %[1]s}}]`, number)
+		tasks := require.Value(Read(strings.NewReader(text), "file", testTime))
+		if element := tasks[1].Spec.Array; tasks[0].Spec.MaxAttempts != 2 || tasks[0].arraySize != 2 || element.Index != 1 || element.Size != 2 {
+			t.Errorf("reading %s: specs = %v and %v, expected each count to be 2", text, tasks[0].Spec, tasks[1].Spec)
+		}
+	}
+	for _, number := range []string{"2.5", "-2.0", "2147483648.0", "NaN", "Inf", "2%"} {
+		if _, err := Read(strings.NewReader("max-attempts: "+number), "file", testTime); err == nil || !strings.Contains(err.Error(), "not a whole number") {
+			t.Errorf("reading %s: error = %v, expected a refusal", number, err)
+		}
 	}
 }
