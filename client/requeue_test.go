@@ -48,12 +48,53 @@ func TestWaitSeesARequeueThatItsWatchDeliversLate(t *testing.T) {
 }
 
 func TestWaitReturnsAFailureWhoseShardIsDown(t *testing.T) {
-	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) { return nil, status.Error(codes.Unavailable, "no leader") }})
-	c.retryTimeout = time.Millisecond
-	follower := &taskFollower{Client: c, latest: map[string]*umbrav1.Task{
-		"job": {State: umbrav1.TaskState_TASK_STATE_FAILED}, "other": {State: umbrav1.TaskState_TASK_STATE_SUCCEEDED},
-	}}
-	if isBehind, err := follower.hasUnseenRequeue(t.Context()); isBehind || err != nil {
-		t.Errorf("isBehind = %t, error = %v, expected the wait to end", isBehind, err)
+	for name, endsContext := range map[string]bool{"the context ends first": true, "the retry timeout ends first": false} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		reads := make(chan *umbrav1.Task, 2)
+		reads <- &umbrav1.Task{RequestId: "other", Revision: 1, State: umbrav1.TaskState_TASK_STATE_SUCCEEDED}
+		reads <- &umbrav1.Task{RequestId: "job", Revision: 1, State: umbrav1.TaskState_TASK_STATE_RUNNING}
+		close(reads)
+		c := connectTo(t, &fakeServer{
+			getTask: func(context.Context) (*umbrav1.Task, error) {
+				if task := <-reads; task != nil {
+					return task, nil
+				}
+				if endsContext {
+					cancel()
+				}
+				return nil, status.Error(codes.Unavailable, "no leader")
+			},
+			watch: func(_ string, send func(uint64, umbrav1.TaskState)) error {
+				send(2, umbrav1.TaskState_TASK_STATE_FAILED)
+				return nil
+			},
+		})
+		if !endsContext {
+			c.retryTimeout = time.Millisecond
+		}
+		if tasks, err := c.WaitMany(ctx, "", []string{"job", "other"}, nil); err != nil || tasks[0].Revision != 2 {
+			t.Errorf("%s: tasks = %v, error = %v, expected the failure of job", name, tasks, err)
+		}
+	}
+}
+
+func TestWaitThatEndsEarlyReturnsTheStatesThatItHasSeen(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c := connectTo(t, &fakeServer{
+		getTask: func(context.Context) (*umbrav1.Task, error) {
+			return &umbrav1.Task{RequestId: "job", Revision: 1, State: umbrav1.TaskState_TASK_STATE_RUNNING}, nil
+		},
+		watch: func(_ string, send func(uint64, umbrav1.TaskState)) error {
+			send(2, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			return nil
+		},
+	})
+
+	tasks, err := c.WaitManyWithCursor(ctx, "", []string{"job", "other"}, nil, func(string) { cancel() })
+
+	if err == nil || len(tasks) != 2 || !IsFinished(tasks[0].GetState()) || tasks[1] != nil {
+		t.Errorf("tasks = %v, error = %v, expected the success of job, nil and an error", tasks, err)
 	}
 }

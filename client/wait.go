@@ -36,6 +36,7 @@ func (c *Client) Wait(ctx context.Context, tenant, requestID string, onChange fu
 // them, in the order of requestIDs, once all have finished. onChange, if not nil,
 // is called with each task's present state and then with each newer one, in
 // order. A task that is requeued meanwhile is unfinished again. tenant may be empty for a tenant's token.
+// With an error, such as the end of ctx, it returns the last state seen of each task, or nil for one that it has not read.
 func (c *Client) WaitMany(ctx context.Context, tenant string, requestIDs []string, onChange func(*umbrav1.Task)) ([]*umbrav1.Task, error) {
 	return c.WaitManyWithCursor(ctx, tenant, requestIDs, onChange, func(string) {})
 }
@@ -46,16 +47,17 @@ func (c *Client) WaitManyWithCursor(ctx context.Context, tenant string, requestI
 	for _, requestID := range requestIDs {
 		follower.latest[requestID] = nil
 	}
-	for follower.finishedCount < len(follower.latest) {
-		if err := follower.followTasks(ctx); err != nil && status.Code(err) != codes.OutOfRange {
-			return nil, err
+	var err error
+	for err == nil && follower.finishedCount < len(follower.latest) {
+		if err = follower.followTasks(ctx); status.Code(err) == codes.OutOfRange {
+			err = nil
 		}
 	}
 	tasks := make([]*umbrav1.Task, len(requestIDs))
 	for index, requestID := range requestIDs {
 		tasks[index] = follower.latest[requestID]
 	}
-	return tasks, nil
+	return tasks, err
 }
 
 type taskFollower struct {
@@ -89,28 +91,25 @@ func (f *taskFollower) followTasks(ctx context.Context) error {
 			}
 		}
 		f.onCursor(response.Cursor)
-		if f.finishedCount < len(f.latest) {
-			continue
-		}
-		if isBehind, err := f.hasUnseenRequeue(ctx); err != nil || !isBehind {
-			return err
+		if f.finishedCount == len(f.latest) && !f.hasUnseenRequeue(ctx) {
+			break
 		}
 	}
 	return nil
 }
 
 // hasUnseenRequeue reads the failed and rejected tasks again. A watch may deliver the end of one task before the earlier requeue of a task on another shard.
-func (f *taskFollower) hasUnseenRequeue(ctx context.Context) (bool, error) {
+// Neither the outage of a shard nor the end of ctx withholds the results that the watch has delivered.
+func (f *taskFollower) hasUnseenRequeue(ctx context.Context) bool {
 	if len(f.latest) == 1 {
-		return false, nil
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, f.retryTimeout)
+	defer cancel()
 	hasChanged := false
 	reader := &taskFollower{Client: f.Client, tenant: f.tenant, latest: maps.Clone(f.latest), onChange: func(*umbrav1.Task) { hasChanged = true }}
-	err := reader.readTasks(ctx, f.listChangeableIDs())
-	if ctx.Err() == nil {
-		err = nil // The outage of a shard does not withhold the results that the watch has delivered.
-	}
-	return hasChanged, err
+	_ = reader.readTasks(ctx, f.listChangeableIDs())
+	return hasChanged
 }
 
 // listChangeableIDs returns the sorted request IDs of the tasks that are not known to have succeeded or to be cancelled.
@@ -124,7 +123,7 @@ func (f *taskFollower) listChangeableIDs() (requestIDs []string) {
 	return requestIDs
 }
 
-// readTasks records each task's present state. A list needs every shard, so a few tasks are read one by one.
+// readTasks records each task's present state, also if the read of another fails. A list needs every shard, so a few tasks are read one by one.
 func (f *taskFollower) readTasks(ctx context.Context, requestIDs []string) error {
 	if len(requestIDs) > maxWatchedIDs {
 		// GetTask refuses an operator's token without a tenant, for which a list and a watch mix all tenants' tasks.
@@ -154,15 +153,13 @@ func (f *taskFollower) readTasks(ctx context.Context, requestIDs []string) error
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
+	err := reads.Wait()
 	for _, response := range responses {
 		if response != nil {
 			f.recordTask(response.Task)
 		}
 	}
-	return nil
+	return err
 }
 
 // recordTask ignores task unless it is a newer state of a followed task.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,11 +42,13 @@ does not change it, and says so.`,
 		}
 		tasks, submitError := submitTasks(command, cluster, requests)
 		if *shouldWait && submitError == nil {
-			finished, err := waitForTasks(command, cluster, tasks)
+			latest, err := waitForTasks(command, cluster, tasks)
+			for index, task := range latest {
+				tasks[index] = cmp.Or(task, tasks[index])
+			}
 			if err != nil {
 				return errors.Join(printTasks(command, tasks), markUnsafeRetry(requests, err))
 			}
-			tasks = finished
 		}
 		return errors.Join(printTasks(command, tasks), markUnsafeRetry(requests, submitError), checkNoneFailed(tasks))
 	})

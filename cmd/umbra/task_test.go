@@ -108,6 +108,10 @@ func testBulkSubmit(t *testing.T) {
 		t.Fatalf("submit from standard input: %+v", result)
 	}
 	expectCommand(t, "task wait --label campaign=drop --timeout 0.2s", exitUnavailable, "timed out")
+	require.WaitUntil(t, "a wait that times out prints only its finished task", func() bool {
+		result := executeCommand(t, "", strings.Fields("task wait bulk-0 keep --timeout 0.5s")...)
+		return result.exitCode == exitUnavailable && strings.Contains(result.stdout, "bulk-0") && !strings.Contains(result.stdout, "keep")
+	})
 	expectCommand(t, "task cancel", exitUsage)
 	expectCommand(t, "task cancel --label campaign=drop", 0, "drop-1 CANCELLED", "drop-2 CANCELLED")
 	expectCommand(t, "task wait drop-1 drop-2", exitTaskFailed, "2 of 2 tasks did not succeed")

@@ -156,11 +156,12 @@ func newTaskWaitCommand() *cobra.Command {
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		defer applyTimeout()()
 		tasks, err := selectTasks(command, cluster, arguments, flags)
-		if err == nil {
-			tasks, err = waitForTasks(command, cluster, tasks)
-		}
 		if err != nil {
 			return err
+		}
+		if tasks, err = waitForTasks(command, cluster, tasks); err != nil {
+			finished := slices.DeleteFunc(tasks, func(task *umbrav1.Task) bool { return !client.IsFinished(task.GetState()) })
+			return errors.Join(printTaskTable(command, finished), err)
 		}
 		return errors.Join(printTasks(command, tasks), checkNoneFailed(tasks))
 	})
@@ -183,7 +184,7 @@ func addTimeoutFlag(command *cobra.Command) (applyTimeout func() context.CancelF
 	}
 }
 
-// waitForTasks returns the final state of tasks, and reports progress on standard error.
+// waitForTasks returns the states of tasks as WaitMany does, and reports progress on standard error.
 func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.Task) ([]*umbrav1.Task, error) {
 	progress, lastLine := rate.Sometimes{Interval: time.Second}, ""
 	printLine := func(line string) {

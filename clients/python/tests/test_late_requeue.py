@@ -32,3 +32,13 @@ class LateRequeueTest(unittest.TestCase):
             mock.patch.object(client, "_read_tasks", side_effect=umbra.UmbraError("unavailable", "no leader")),
         ):
             self.assertEqual(client.wait_many(["job", "other"])["job"].revision, 1)
+
+    def test_timeout_carries_the_states_that_the_wait_has_seen(self) -> None:
+        batch = [make_task("job", 1, umbra.TaskState.RUNNING), make_task("other", 1, umbra.TaskState.SUCCEEDED)]
+        client = umbra.Client.__new__(umbra.Client)
+        with (
+            mock.patch.object(client, "_follow_tasks", return_value=[batch]),
+            self.assertRaises(umbra.WaitTimeoutError) as raised,
+        ):
+            client.wait_many(["job", "other"], timeout=-1)
+        self.assertEqual(raised.exception.tasks, {"job": batch[0], "other": batch[1]})

@@ -1,7 +1,18 @@
 """Client for the Umbra scheduler. Start with Client.from_config."""
 
 from umbra._client import Client
-from umbra._model import CheckpointMode, Decision, Outcome, Priority, Reason, Task, TaskSpec, TaskState, Window
+from umbra._model import (
+    CheckpointMode,
+    Decision,
+    Outcome,
+    Priority,
+    Reason,
+    Task,
+    TaskSpec,
+    TaskState,
+    WaitTimeoutError,
+    Window,
+)
 from umbra._transport import UmbraError
 from umbra._watch import Watch
 
@@ -16,6 +27,7 @@ __all__ = [
     "TaskSpec",
     "TaskState",
     "UmbraError",
+    "WaitTimeoutError",
     "Watch",
     "Window",
 ]

@@ -24,6 +24,7 @@ from umbra._model import (
     Task,
     TaskSpec,
     TaskState,
+    WaitTimeoutError,
     format_duration,
     format_time,
     list_strings,
@@ -279,7 +280,7 @@ class Client:
         timeout: float | None = None,
         on_change: Callable[[Task], None] | None = None,
     ) -> dict[str, Task]:
-        """Return the tasks once all have finished, or raise TimeoutError after timeout seconds.
+        """Return the tasks once all have finished, or raise WaitTimeoutError after timeout seconds.
 
         on_change receives each task's present state and then each newer one, in order. A task that is requeued
         meanwhile is unfinished again.
@@ -291,21 +292,24 @@ class Client:
     ) -> dict[str, Task]:
         unfinished_ids = set(request_ids)
         latest: dict[str, Task] = {}
-        for batch in self._follow_tasks(list(unfinished_ids), unfinished_ids, deadline):
-            for task in batch:
-                previous = latest.get(task.request_id)
-                if task.revision > previous.revision if previous else task.request_id in unfinished_ids:
-                    latest[task.request_id] = task
-                    if task.state.is_final:
-                        unfinished_ids.discard(task.request_id)
-                    else:
-                        unfinished_ids.add(task.request_id)
-                    if on_change:
-                        on_change(task)
-            if not unfinished_ids and not self._has_unseen_requeue(latest, deadline):
-                break
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after the timeout")
+        try:
+            for batch in self._follow_tasks(list(unfinished_ids), unfinished_ids, deadline):
+                for task in batch:
+                    previous = latest.get(task.request_id)
+                    if task.revision > previous.revision if previous else task.request_id in unfinished_ids:
+                        latest[task.request_id] = task
+                        if task.state.is_final:
+                            unfinished_ids.discard(task.request_id)
+                        else:
+                            unfinished_ids.add(task.request_id)
+                        if on_change:
+                            on_change(task)
+                if not unfinished_ids and not self._has_unseen_requeue(latest, deadline):
+                    break
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after the timeout")
+        except TimeoutError as error:
+            raise WaitTimeoutError(str(error), latest) from error
         return {request_id: latest[request_id] for request_id in request_ids}
 
     def _has_unseen_requeue(self, finished: dict[str, Task], deadline: float) -> bool:

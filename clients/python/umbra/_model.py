@@ -275,3 +275,11 @@ class Task:
             transferred_bytes=int(message.get("transferredBytes", 0)),
             message=message,
         )
+
+
+class WaitTimeoutError(TimeoutError):
+    """A wait that timed out. tasks has the last state seen of each task that it has read, by request ID."""
+
+    def __init__(self, message: str, tasks: Mapping[str, Task] | None = None) -> None:
+        super().__init__(message)
+        self.tasks = dict(tasks or {})
