@@ -341,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
+| A requeue was refused after an upgrade | [bug-requeue-refused-after-upgrade](bug-requeue-refused-after-upgrade.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
 | A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
 | A requeued task continued on another input | [bug-requeue-with-replaced-input](bug-requeue-with-replaced-input.md) |
@@ -433,14 +434,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After an upgrade, jobs with archives waited for each other | [bug-upgrade-deadlocks-jobs-with-archives](bug-upgrade-deadlocks-jobs-with-archives.md) |
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upgrade gave a wrong publisher a tenure of an hour | [bug-upgrade-gives-publisher-tenure](bug-upgrade-gives-publisher-tenure.md) |
+| An upgraded replica refused the log of an earlier leader | [bug-upgraded-replica-refuses-log](bug-upgraded-replica-refuses-log.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |
 | A FIFO or a Latin-1 name failed a directory's upload | [bug-upload-of-unusual-files](bug-upload-of-unusual-files.md) |
 | An upload stored nothing | [bug-upload-without-copies](bug-upload-without-copies.md) |
 | A wait missed a requeue on another shard | [bug-wait-misses-late-requeue](bug-wait-misses-late-requeue.md) |
 | A wait returned an obsolete state, or another tenant's task | [bug-wait-returns-wrong-state](bug-wait-returns-wrong-state.md) |
+| A wait's timeout hid the results that it had | [bug-wait-timeout-hides-results](bug-wait-timeout-hides-results.md) |
 | Watches repeated changes, or could not resume | [bug-watch-cursors](bug-watch-cursors.md) |
 | A watch stalled on a follower with a failed disk | [bug-watch-stalls-on-failed-disk](bug-watch-stalls-on-failed-disk.md) |
 | A whiteout followed a symlink that its layer replaced | [bug-whiteout-follows-replaced-symlink](bug-whiteout-follows-replaced-symlink.md) |
+| A task file's 2.0 was not a whole number | [bug-whole-number-refused](bug-whole-number-refused.md) |
 | Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |
 | A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |
