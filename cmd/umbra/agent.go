@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -77,6 +79,17 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}
+	config.BeginWork = newMaxProcsController(len(config.Credentials.Identity().Cells)).beginWork
+	for {
+		if err = serveCells(command.Context(), config, options); !errors.Is(err, agent.ErrPlatformMoved) {
+			return err
+		}
+		config.Logger.Warn("restarting the cells", "error", err)
+	}
+}
+
+// serveCells completes config with the listeners and the driver, and runs the agent.
+func serveCells(ctx context.Context, config agent.Config, options agentFlags) error {
 	registry := prometheus.NewRegistry()
 	injector, err := openFaultSocket(options.faultSocket, config.Logger, registry)
 	if err != nil {
@@ -87,7 +100,6 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	config.WrapTransfer = injector.WrapTransfer
 	config.Disk = injector
 	config.ReachPoint = injector.ReachPoint
-	config.BeginWork = newMaxProcsController(len(config.Credentials.Identity().Cells)).beginWork
 	if config.Listener, err = net.Listen("tcp", options.listenAddress); err != nil {
 		return err
 	}
@@ -123,5 +135,5 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 			config.Logger.Info("memory limits are only polled", "reason", err)
 		}
 	}
-	return agent.Run(command.Context(), config)
+	return agent.Run(ctx, config)
 }

@@ -35,6 +35,9 @@ import (
 // DefaultScrubInterval is the default of Config.ScrubInterval.
 const DefaultScrubInterval = 24 * time.Hour
 
+// ErrPlatformMoved ends Run if a platform has left the shard of its session. The next call joins its present shard.
+var ErrPlatformMoved = errors.New("a platform has moved to another shard")
+
 // Config describes an agent process.
 type Config struct {
 	// Credentials name the process's cells and the servers.
@@ -83,6 +86,7 @@ type agent struct {
 	Config
 	// ctx ends when the process shuts down.
 	ctx       context.Context
+	stop      context.CancelCauseFunc
 	startedAt time.Time
 	record    *ledgerpb.Agent
 	// registeredRecord is record with the present engine. A session that finds it replaced registers its cells again.
@@ -115,7 +119,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.close()
-	a := &agent{Config: config, ctx: ctx, startedAt: time.Now(), cellsByName: map[string]*cell{}}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	a := &agent{Config: config, ctx: ctx, stop: stop, startedAt: time.Now(), cellsByName: map[string]*cell{}}
 	if a.record, err = a.describeProcess(directory.diskID); err != nil {
 		return err
 	}
@@ -152,6 +158,9 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Wait()
 	for _, c := range a.cells {
 		err = errors.Join(err, c.removeWorkspaces())
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, ErrPlatformMoved) {
+		err = errors.Join(cause, err)
 	}
 	return errors.Join(err, a.exits.flush(0))
 }

@@ -57,7 +57,7 @@ type session struct {
 	shardCellCount atomic.Uint32
 	// cellCountTime is the ledger time of the first response with that count.
 	cellCountTime atomic.Int64
-	// registeredAt is the ledger time of the last full schedule.
+	// registeredAt is SessionRequest.RegisteredAt. A reconciling shard does not advance it, since the platform may not be its own.
 	registeredAt atomic.Int64
 
 	mutex   sync.Mutex
@@ -302,8 +302,10 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	for _, update := range response.Updates {
 		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
 			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
-			if update.Full {
+			if update.Record != nil && update.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE {
 				s.registeredAt.Store(response.LedgerTime)
+			}
+			if update.Full {
 				a.sensor.setDisplaced(c, false)
 				// The restored servers may lack revocations that this node knows.
 				if update.Record.GetReconciliation() == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE {
@@ -327,6 +329,10 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 
 func (s *session) applyRefusal(ctx context.Context, c *cell, refusal *agentpb.RegistrationRefusal) {
 	a := s.agent
+	if refusal.HasPlatformMoved {
+		a.stop(fmt.Errorf("%w: cell %s was refused: %s", ErrPlatformMoved, c.name, refusal.Message))
+		return
+	}
 	delay, isNew := registrationRetryDelay, true
 	if refusal.IsDuplicate {
 		c.applyInput(func(int64) { c.core.Relinquish() })

@@ -256,6 +256,8 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 		return p.cordonCell(now, kind.CordonCell)
 	case *ledgerpb.Command_Maintenance:
 		return p.changeMaintenance(now, kind.Maintenance)
+	case *ledgerpb.Command_FenceCell:
+		return p.liveness.FenceCell(now, kind.FenceCell)
 	case *ledgerpb.Command_RetireCell:
 		return p.liveness.RetireCell(now, kind.RetireCell)
 	case *ledgerpb.Command_FinishRestore:

@@ -232,6 +232,11 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, prev
 		if err := s.platforms.restorePlatform(ctx, platform, *previousShard); err != nil {
 			return 0, err
 		}
+		if cell != "" {
+			if err := s.platforms.checkPlatformHasNotMoved(ctx, platform, *previousShard); err != nil {
+				return 0, err
+			}
+		}
 	} else if _, isKnown := s.loadView().Platforms[platform]; !isKnown {
 		if err := s.platforms.checkPlatformIsNew(ctx, platform); err != nil {
 			return 0, err

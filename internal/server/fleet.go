@@ -42,7 +42,7 @@ func (s *directoryCache) findCell(ctx context.Context, name string) (*shardpb.Qu
 	for offset := range current.ShardCount {
 		shard := (current.Platforms[ledger.GuessPlatform(name)] + offset) % current.ShardCount
 		result, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cell{Cell: name}})
-		if len(result.GetCells()) > 0 {
+		if len(listOwnedCells(current, shard, result)) > 0 {
 			return result, shard, nil
 		}
 		if err != nil {
@@ -53,7 +53,7 @@ func (s *directoryCache) findCell(ctx context.Context, name string) (*shardpb.Qu
 		return nil, 0, notFound
 	}
 	latest, err := s.readView(ctx)
-	if latest.ShardCount > current.ShardCount {
+	if latest.Revision > current.Revision {
 		return s.findCell(ctx, name)
 	}
 	return nil, 0, cmp.Or(err, notFound)
@@ -69,7 +69,7 @@ func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCells
 	}
 	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request,
 		func(shard uint32, page *shardpb.QueryResult) (cells []shardclient.Keyed[*umbrav1.Cell]) {
-			for _, summary := range page.Cells {
+			for _, summary := range listOwnedCells(current, shard, page) {
 				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page.Time, false)})
 			}
 			return cells

@@ -63,8 +63,8 @@ func (s *Server) listCellsByShard(ctx context.Context, request *umbrav1.ListCell
 	if err != nil {
 		return nil, err
 	}
-	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request, func(page *shardpb.QueryResult) int {
-		for _, summary := range page.Cells {
+	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request, func(shard uint32, page *shardpb.QueryResult) int {
+		for _, summary := range listOwnedCells(current, shard, page) {
 			response.Cells = append(response.Cells, convert.SummarizeCell(summary, 0, page.Time, false))
 		}
 		return len(page.Cells)

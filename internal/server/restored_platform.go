@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,9 +13,9 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -24,66 +25,63 @@ import (
 // restoreCheckTimeout is for how long a shard without a quorum delays the first publication of a platform.
 const restoreCheckTimeout = time.Second
 
-// restorePlatform assigns platform to previous if a restore has lost that assignment.
+// restorePlatform assigns platform to previous if a restore has lost that assignment. Among the agents of a platform, the latest registration wins.
 func (s *platformAssigner) restorePlatform(ctx context.Context, platform string, previous router.PreviousShard) error {
 	current := s.loadView()
 	owner, isKnown := current.Platforms[platform]
 	if isKnown && owner == previous.ID || !current.WasRestored() || previous.ID >= current.CountReadyShards() {
 		return nil
 	}
-	if isLost, err := s.isAssignmentLost(ctx, current, platform, previous); err != nil || !isLost {
+	isReconciling, isRegistrationLost, err := s.classifyRegistration(ctx, current, previous)
+	if err != nil || !isRegistrationLost && (isKnown || !isReconciling) {
 		return err
 	}
-	_, err := s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-		if latestOwner, hasOwner := edited.Platforms[platform]; hasOwner == isKnown && latestOwner == owner {
+	if isKnown && !isReconciling {
+		// After the restore, the present shard may have stored copies on any cell that has had an agent.
+		_, cells, err := s.listPlatformCells(ctx, platform)
+		if err != nil || slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool { return cell.Record.Agent != nil }) {
+			return err
+		}
+	}
+	_, err = s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
+		isLatest := isRegistrationLost && previous.RegisteredAt > edited.GetAssignmentTime(platform)
+		if _, hasOwner := edited.Platforms[platform]; isLatest || !hasOwner {
 			edited.Platforms[platform] = previous.ID
+		}
+		if isLatest {
+			edited.SetAssignmentTime(platform, previous.RegisteredAt)
 		}
 		return nil
 	})
 	return err
 }
 
-// isAssignmentLost reports whether previous is more recent than current, in which platform has another shard or none.
-// An agent that has registered since the restore, or not since the backup, has missed a move that current has.
-func (s *platformAssigner) isAssignmentLost(ctx context.Context, current *directory.View, platform string, previous router.PreviousShard) (bool, error) {
+// classifyRegistration reports whether the shard of previous is reconciling, and whether previous lies between its backup and a restore from the backup alone.
+// An agent that has registered since the restore, or not since the backup, knows no move that current lacks.
+func (s *platformAssigner) classifyRegistration(ctx context.Context, current *directory.View, previous router.PreviousShard) (isReconciling, isLost bool, err error) {
 	setting, err := s.shards.ReadSetting(ctx, previous.ID, ledger.RestoreReportKey)
 	if len(setting.GetValue()) == 0 {
-		return false, err
+		return false, false, err
 	}
 	report := &umbrav1.RestoreReport{}
 	if err := proto.Unmarshal(setting.Value, report); err != nil {
-		return false, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", previous.ID, err)
+		return false, false, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", previous.ID, err)
 	}
-	_, isKnown := current.Platforms[platform]
-	isReconciling, registeredAt := report.FinishTime == nil, time.UnixMilli(previous.RegisteredAt)
-	isRegistrationLost := registeredAt.After(report.BackupTime.AsTime()) && registeredAt.Before(report.RestoreTime.AsTime()) && current.MayLackChangesAt(registeredAt)
-	if !isKnown {
-		return isReconciling || isRegistrationLost, nil
-	}
-	if !isRegistrationLost {
-		return false, nil
-	}
-	return s.canMovePlatform(ctx, platform, previous.ID, isReconciling)
+	registeredAt := time.UnixMilli(previous.RegisteredAt)
+	return report.FinishTime == nil, registeredAt.After(report.BackupTime.AsTime()) && registeredAt.Before(report.RestoreTime.AsTime()) && current.MayLackChangesAt(registeredAt), nil
 }
 
-// canMovePlatform reports whether a lost registration with shard outweighs the cells of platform in its present shard.
-func (s *platformAssigner) canMovePlatform(ctx context.Context, platform string, shard uint32, isReconciling bool) (bool, error) {
-	_, cells, err := s.listPlatformCells(ctx, platform)
-	if err != nil {
-		return false, err
+// checkPlatformHasNotMoved returns shard.ErrPlatformMoved if the agent of a session with previous should join the platform's present shard.
+// An agent that may know better stays, since it would lose its history, and a server with a newer directory may yet start.
+func (s *platformAssigner) checkPlatformHasNotMoved(ctx context.Context, platform string, previous router.PreviousShard) error {
+	if !s.loadView().IsOwnedElsewhere(platform, previous.ID) {
+		return nil
 	}
-	if !isReconciling {
-		// After the restore, the present shard may have stored copies on any cell that has had an agent.
-		return !slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool { return cell.Record.Agent != nil }), nil
+	current, err := s.readView(ctx)
+	if err == nil && current.IsOwnedElsewhere(platform, previous.ID) && current.SupersedesRegistration(platform, previous.RegisteredAt) {
+		return fmt.Errorf("%w: platform=%q belongs to shard %d, not %d", shard.ErrPlatformMoved, platform, current.Platforms[platform], previous.ID)
 	}
-	if !slices.ContainsFunc(cells, func(cell *shardpb.CellSummary) bool {
-		return cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
-	}) {
-		return true, nil
-	}
-	// If the backup has the platform in shard, other agents have shown a move that this one has missed.
-	former, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: platform}, PageSize: 1})
-	return len(former.GetCells()) == 0, err
+	return err
 }
 
 // checkPlatformIsNew returns an error while a restore may have lost the shard of platform, which has none.

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // restoreWithoutPlatform returns a restored cluster whose lost history had added p4 to shard 1, and moved p2 there.
@@ -65,6 +66,13 @@ func (c *testCluster) readLostPeriod(shard uint32) (backupTime, restoreTime int6
 	return report.BackupTime.AsTime().UnixMilli(), report.RestoreTime.AsTime().UnixMilli()
 }
 
+// readLastBackupTime returns the later of the two shards' backup times.
+func (c *testCluster) readLastBackupTime() int64 {
+	first, _ := c.readLostPeriod(0)
+	second, _ := c.readLostPeriod(1)
+	return max(first, second)
+}
+
 func TestAgentThatNamesNoShardWaitsForAnotherDuringARestore(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
@@ -97,20 +105,84 @@ func TestPlatformThatMovedAfterTheBackupReturnsToItsShard(t *testing.T) {
 func TestAgentThatMissedAMoveDoesNotRevertItDuringARestore(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
-	backupTime, _ := c.readLostPeriod(1)
+	backupTime := c.readLastBackupTime()
 	stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(t.Context()))
 	require.NoError(t, stream.Send(&agentpb.SessionRequest{
-		Shard: 1, RegisteredAt: backupTime + 1, Registrations: []*ledgerpb.Registration{{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{}}},
+		Shard: 1, RegisteredAt: backupTime + 2, Registrations: []*ledgerpb.Registration{{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{}}},
 	}))
 	require.WaitUntil(t, "the agent has its schedule", func() bool { return len(require.Value(stream.Recv()).Updates) > 0 })
 	inventory := &ledgerpb.Report{Cell: "p0-c0", Kind: &ledgerpb.Report_Inventory{Inventory: &ledgerpb.InventoryReport{IsLast: true}}}
 	require.NoError(t, stream.Send(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: 1, Report: inventory}}}))
 	require.WaitUntil(t, "the inventory has its result", func() bool { return len(require.Value(stream.Recv()).Results) > 0 })
 
-	backupTime, _ = c.readLostPeriod(0)
 	if shard := c.locateRegisteredPlatform("p0", 0, backupTime+1); shard != 1 {
 		t.Errorf("platform p0 is on shard %d, expected 1", shard)
 	}
+}
+
+func TestLatestRegistrationDecidesTheShardInAnyOrder(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	backupTime := c.readLastBackupTime()
+
+	// The platform has moved to shard 1 and back, and one agent has missed the second move.
+	c.locateRegisteredPlatform("p0", 0, backupTime+2)
+	c.locateRegisteredPlatform("p0", 1, backupTime+1)
+	c.locateRegisteredPlatform("p0", 0, backupTime+2)
+
+	if shard := c.locateRegisteredPlatform("p0", 1, backupTime+1); shard != 0 {
+		t.Errorf("platform p0 is on shard %d, expected 0", shard)
+	}
+}
+
+func TestRegistrationBeforeTheRestoreDoesNotRevertALaterMove(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+	backupTime := c.readLastBackupTime()
+	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p3"}))
+	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p3", Shard: new(uint32(0))}))
+
+	if shard := c.locateRegisteredPlatform("p3", 1, backupTime+2); shard != 0 {
+		t.Errorf("platform p3 is on shard %d, expected 0", shard)
+	}
+}
+
+func TestAgentWithARegistrationThatTheDirectoryMayLackIsNotToldToMove(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1"}})
+
+	for registeredAt, expected := range []bool{true, false} {
+		stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(t.Context()))
+		require.NoError(t, stream.Send(&agentpb.SessionRequest{
+			Shard: 1, RegisteredAt: int64(registeredAt), Registrations: []*ledgerpb.Registration{{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{}}},
+		}))
+		var refusals []*agentpb.RegistrationRefusal
+		require.WaitUntil(t, "the registration is refused", func() bool {
+			refusals = require.Value(stream.Recv()).Refusals
+			return len(refusals) > 0
+		})
+		if refusals[0].HasPlatformMoved != expected {
+			t.Errorf("refusal for registered_at=%d is %v, expected has_platform_moved=%t", registeredAt, refusals[0], expected)
+		}
+	}
+}
+
+func TestFormerShardRetiresTheCellsOfAMovedPlatform(t *testing.T) {
+	t.Parallel()
+	c, ctx := restoreWithoutPlatform(t), t.Context()
+	backupTime := c.readLastBackupTime()
+	c.locateRegisteredPlatform("p0", 1, backupTime+2)
+
+	requireCode(t, codes.NotFound, getError(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p0-c0"})))
+	c.publishCells("p0")
+	if cells := collectAll(c.operator.ListCells(ctx, "")); len(cells) != 2 || cells[0].Shard != 1 || cells[1].Shard != 1 {
+		t.Errorf("cells = %v, expected only the two of shard 1", cells)
+	}
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
+
+	require.WaitUntil(t, "shard 0 has no cell", func() bool {
+		return len(require.Value(c.nodes["s0"].server.shards.Query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Cells{}, PageSize: 1})).Cells) == 0
+	})
 }
 
 func TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore(t *testing.T) {

@@ -165,6 +165,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
 	s.startLoop(directoryRefreshInterval, s.extendLatePointers)
+	s.startLoop(foreignCellSweepInterval, (&foreignCellSweeper{localReplicas: s.localReplicas}).sweepShards)
 	s.startLoop(cancellationIntentInterval, s.deliverCancellations)
 	s.startLoop(pinSweepInterval, s.sweepPins)
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
@@ -214,6 +215,7 @@ func open(config Config) (*Server, error) {
 		ListReplicas:      s.listReplicas,
 		FindAddress:       func(name string) string { return s.loadView().FindServer(name).GetAddress() },
 		AuthorizeAgent:    s.authorizeAgent,
+		IsOwnedElsewhere:  func(platform string, shard uint32) bool { return s.loadView().IsOwnedElsewhere(platform, shard) },
 		DelegateAgent:     delegateAgent,
 		OpenScheduledTask: s.openScheduledTask,
 		PaceCall:          func() { s.gateway.PaceCall() },

@@ -170,7 +170,7 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	if err != nil {
 		return nil, err
 	}
-	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, query, request, func(page *shardpb.QueryResult) int {
+	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, query, request, func(_ uint32, page *shardpb.QueryResult) int {
 		for _, task := range page.Tasks {
 			converted, err := s.convertTask(getCaller(ctx), task, page.Time)
 			response.Tasks, conversionErr = append(response.Tasks, converted), cmp.Or(conversionErr, err)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	delayPerUpdate   = 250 * time.Microsecond
 	maxResponseDelay = 8 * time.Millisecond
 )
+
+// ErrPlatformMoved refuses a registration with RegistrationRefusal.HasPlatformMoved.
+var ErrPlatformMoved = errors.New("the platform has moved")
 
 // SessionStream is an agent's stream. RecvMsg must return once ServeSession has.
 type SessionStream interface {
@@ -93,7 +97,7 @@ func removeUnauthorized(request *agentpb.SessionRequest, authorize func(*ledgerp
 	authorized := request.Registrations[:0]
 	for _, registration := range request.Registrations {
 		if err := authorize(registration); err != nil {
-			refusals = append(refusals, &agentpb.RegistrationRefusal{Cell: registration.Cell, Message: err.Error()})
+			refusals = append(refusals, &agentpb.RegistrationRefusal{Cell: registration.Cell, Message: err.Error(), HasPlatformMoved: errors.Is(err, ErrPlatformMoved)})
 		} else {
 			authorized = append(authorized, registration)
 		}

@@ -146,7 +146,7 @@ type SessionRequest struct {
 	JoinsTasks bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
 	// The address of a server that the agent cannot reach. Instead of a redirect to it, the server relays the session. Read from the first request only.
 	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
-	// The ledger time of the last full schedule from this shard, or 0. Read from the first request only.
+	// The ledger time of the last cell record that this shard has sent outside a reconciliation, or 0. Read from the first request only.
 	RegisteredAt  int64 `protobuf:"varint,80,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -631,9 +631,11 @@ type RegistrationRefusal struct {
 	Cell    string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Another process has the cell, so this one must not run its jobs.
-	IsDuplicate   bool `protobuf:"varint,3,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDuplicate bool `protobuf:"varint,3,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	// The platform has moved to another shard since SessionRequest.registered_at, so the agent must locate it again.
+	HasPlatformMoved bool `protobuf:"varint,4,opt,name=has_platform_moved,json=hasPlatformMoved,proto3" json:"has_platform_moved,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegistrationRefusal) Reset() {
@@ -683,6 +685,13 @@ func (x *RegistrationRefusal) GetMessage() string {
 func (x *RegistrationRefusal) GetIsDuplicate() bool {
 	if x != nil {
 		return x.IsDuplicate
+	}
+	return false
+}
+
+func (x *RegistrationRefusal) GetHasPlatformMoved() bool {
+	if x != nil {
+		return x.HasPlatformMoved
 	}
 	return false
 }
@@ -887,11 +896,12 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\fReportResult\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"f\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"\x94\x01\n" +
 	"\x13RegistrationRefusal\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12!\n" +
-	"\fis_duplicate\x18\x03 \x01(\bR\visDuplicate\"$\n" +
+	"\fis_duplicate\x18\x03 \x01(\bR\visDuplicate\x12,\n" +
+	"\x12has_platform_moved\x18\x04 \x01(\bR\x10hasPlatformMoved\"$\n" +
 	"\bRedirect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\">\n" +
 	"\x12ResolveCellRequest\x12\x12\n" +

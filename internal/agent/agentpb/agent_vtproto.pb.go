@@ -627,6 +627,16 @@ func (m *RegistrationRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPlatformMoved {
+		i--
+		if m.HasPlatformMoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDuplicate {
 		i--
 		if m.IsDuplicate {
@@ -937,6 +947,9 @@ func (m *RegistrationRefusal) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDuplicate {
+		n += 2
+	}
+	if m.HasPlatformMoved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2360,6 +2373,26 @@ func (m *RegistrationRefusal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDuplicate = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPlatformMoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPlatformMoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

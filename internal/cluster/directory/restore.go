@@ -47,6 +47,28 @@ func (d Directory) MayLackChangesAt(changeTime time.Time) bool {
 	return wasRestoredAlone && changeTime.Unix() <= int64(restoreTime)
 }
 
+// GetAssignmentTime returns the ledger time at which d's assignment of platform is known to have held. It is 0 unless that has changed since a restore.
+func (d Directory) GetAssignmentTime(platform string) int64 {
+	return int64(d.RevokedNodes[assignmentTimePrefix+platform])
+}
+
+// SetAssignmentTime sets the result of GetAssignmentTime in a directory that is being edited.
+func (d Directory) SetAssignmentTime(platform string, ledgerTime int64) {
+	d.RevokedNodes[assignmentTimePrefix+platform] = uint64(ledgerTime)
+}
+
+// SupersedesRegistration reports whether an agent that another shard has served at registeredAt, which may be 0, knows no later assignment of platform than d.
+func (d Directory) SupersedesRegistration(platform string, registeredAt int64) bool {
+	assignedAt := d.GetAssignmentTime(platform)
+	return registeredAt <= assignedAt || assignedAt != 0 && !d.MayLackChangesAt(time.UnixMilli(registeredAt))
+}
+
+// IsOwnedElsewhere reports whether platform belongs to another shard than shard.
+func (d Directory) IsOwnedElsewhere(platform string, shard uint32) bool {
+	owner, isKnown := d.Platforms[platform]
+	return isKnown && owner != shard
+}
+
 // RaiseGenerations makes the new certificates of d, which is being edited for a restore, outlast every revocation before now.
 func (d Directory) RaiseGenerations(now time.Time) {
 	d.RevokedNodes[minGenerationKey] = max(d.RevokedNodes[minGenerationKey], uint64(now.UnixMicro()))

@@ -6,19 +6,23 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
-// A restore records two values in RevokedNodes, under keys that name no node.
+// A restore records some values in RevokedNodes, under keys that name no node.
 // The backup may have any format version, and an earlier release refuses a directory with a new field.
 const (
+	restoreKeyPrefix = "restore/"
+	// assignmentTimePrefix precedes a platform. The value is that of GetAssignmentTime.
+	assignmentTimePrefix = restoreKeyPrefix + "assignment-time/"
 	// minGenerationKey has the time of the last restore, in Unix microseconds. No new certificate has a lower generation.
-	minGenerationKey = "restore/min-generation"
+	minGenerationKey = restoreKeyPrefix + "min-generation"
 	// minTokenIssueTimeKey has the time of the last restore without surviving credentials, in Unix seconds. Earlier tokens are void.
-	minTokenIssueTimeKey = "restore/min-token-issue-time"
+	minTokenIssueTimeKey = restoreKeyPrefix + "min-token-issue-time"
 )
 
 // IsRevoked reports whether the certificate that asserts identity is revoked.
@@ -52,7 +56,7 @@ func (d Directory) SignRevocations() []byte {
 func (d Directory) ListLostRevocations(revocations map[string]uint64, mac []byte) map[string]uint64 {
 	lost := maps.Clone(revocations)
 	maps.DeleteFunc(lost, func(key string, generation uint64) bool {
-		return generation <= d.RevokedNodes[key] || key == minGenerationKey || key == minTokenIssueTimeKey
+		return generation <= d.RevokedNodes[key] || strings.HasPrefix(key, restoreKeyPrefix)
 	})
 	if len(lost) == 0 || !slices.ContainsFunc(d.Authorities, func(authority *directorypb.Authority) bool {
 		return hmac.Equal(mac, computeRevocationsMAC(authority, revocations))

@@ -173,6 +173,7 @@ type Command struct {
 	//	*Command_Requeue
 	//	*Command_CordonCell
 	//	*Command_Maintenance
+	//	*Command_FenceCell
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -446,6 +447,15 @@ func (x *Command) GetMaintenance() *MaintenanceCommand {
 	return nil
 }
 
+func (x *Command) GetFenceCell() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FenceCell); ok {
+			return x.FenceCell
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -537,6 +547,11 @@ type Command_Maintenance struct {
 	Maintenance *MaintenanceCommand `protobuf:"bytes,91,opt,name=maintenance,proto3,oneof"`
 }
 
+type Command_FenceCell struct {
+	// Marks a cell as lost without a timeout, because its platform belongs to another shard.
+	FenceCell string `protobuf:"bytes,200,opt,name=fence_cell,json=fenceCell,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Kind() {}
 
 func (*Command_Plan) isCommand_Kind() {}
@@ -578,6 +593,8 @@ func (*Command_Requeue) isCommand_Kind() {}
 func (*Command_CordonCell) isCommand_Kind() {}
 
 func (*Command_Maintenance) isCommand_Kind() {}
+
+func (*Command_FenceCell) isCommand_Kind() {}
 
 // TaskCall identifies all attempts of a call that changes a task.
 type TaskCall struct {
@@ -1871,7 +1888,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xc5\v\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xe7\v\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1904,7 +1921,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\arequeue\x18R \x01(\v2\x1a.umbra.ledger.AmendCommandH\x00R\arequeue\x12!\n" +
 	"\vcordon_cell\x18Z \x01(\tH\x00R\n" +
 	"cordonCell\x12D\n" +
-	"\vmaintenance\x18[ \x01(\v2 .umbra.ledger.MaintenanceCommandH\x00R\vmaintenanceB\x06\n" +
+	"\vmaintenance\x18[ \x01(\v2 .umbra.ledger.MaintenanceCommandH\x00R\vmaintenance\x12 \n" +
+	"\n" +
+	"fence_cell\x18\xc8\x01 \x01(\tH\x00R\tfenceCellB\x06\n" +
 	"\x04kindB\x10\n" +
 	"\x0e_read_sequence\"2\n" +
 	"\bTaskCall\x12\x16\n" +
@@ -2161,6 +2180,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_Requeue)(nil),
 		(*Command_CordonCell)(nil),
 		(*Command_Maintenance)(nil),
+		(*Command_FenceCell)(nil),
 	}
 	file_ledger_ledgerpb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_ledger_ledgerpb_command_proto_msgTypes[13].OneofWrappers = []any{

@@ -144,6 +144,15 @@ func (m *Monitor) DrainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb
 	return m.committer.CommitCell(now, record)
 }
 
+// FenceCell marks the cell, if it exists, as lost, so that its jobs and copies are replaced.
+func (m *Monitor) FenceCell(now int64, name string) *ledgerpb.Result {
+	if cell := m.state.Cell(name); cell != nil && cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_LOST {
+		delete(m.heartbeats, name)
+		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
+	}
+	return &ledgerpb.Result{}
+}
+
 // RetireCell deletes a cell that is out of service and empty. If its hardware still publishes it, only an agent creates it again.
 func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
 	cell := m.state.Cell(name)

@@ -31,7 +31,7 @@ type agentService struct {
 // PreviousShard is the shard of a platform as one of its agents knows it.
 type PreviousShard struct {
 	ID uint32
-	// RegisteredAt is the ledger time at which that shard last accepted the agent, or 0 if it is unknown.
+	// RegisteredAt is SessionRequest.RegisteredAt.
 	RegisteredAt int64
 }
 
@@ -98,8 +98,13 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 		if first.CachesSpecs {
 			schedules.specs = &agentpb.SpecCache{}
 		}
-		err := replica.ServeSession(schedules, first, func(registration *ledgerpb.Registration) error {
-			return s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt}, registration)
+		owned := &ownedStream{SessionStream: schedules, shardID: shardID, isOwnedElsewhere: s.router.config.IsOwnedElsewhere}
+		err := replica.ServeSession(owned, first, func(registration *ledgerpb.Registration) error {
+			err := s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt}, registration)
+			if err == nil {
+				owned.addPlatform(registration.Platform)
+			}
+			return err
 		})
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -126,11 +131,13 @@ func (s *agentService) authorizeRegistration(ctx context.Context, sessionShard *
 		return errors.New("a registration requires cell, platform and agent")
 	}
 	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform, sessionShard)
-	if err != nil {
+	if errors.Is(err, shard.ErrPlatformMoved) {
+		return err
+	} else if err != nil {
 		return errors.New(status.Convert(err).Message())
 	}
 	if owner != sessionShard.ID {
-		return fmt.Errorf("platform=%q belongs to shard %d, not %d", registration.Platform, owner, sessionShard.ID)
+		return fmt.Errorf("platform=%q belongs to shard %d, not %d; restart the agent to join that shard", registration.Platform, owner, sessionShard.ID)
 	}
 	return nil
 }

@@ -30,9 +30,11 @@ type Config struct {
 	FindAddress func(serverName string) string
 	// AuthorizeAgent checks that the peer of ctx may act for the cell, and
 	// returns the shard that owns the platform. For LocatePlatforms, cell is
-	// empty and any agent passes. Its error is a gRPC status.
+	// empty and any agent passes. Its error is a gRPC status or, for a cell, may wrap shard.ErrPlatformMoved.
 	// previousShard is the platform's shard as the agent knows it, or nil.
 	AuthorizeAgent func(ctx context.Context, cell, platform string, previousShard *PreviousShard) (shardID uint32, err error)
+	// IsOwnedElsewhere reports whether the platform belongs to another shard, which ends the sessions of its cells with shardID.
+	IsOwnedElsewhere func(platform string, shardID uint32) bool
 	// DelegateAgent returns the context of a call to another server on behalf of the peer of ctx. Without it, no session is relayed.
 	DelegateAgent func(ctx context.Context) context.Context
 	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.

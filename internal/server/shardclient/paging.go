@@ -73,7 +73,7 @@ func (p *PagePosition) Encode(shardCount uint32) (string, error) {
 }
 
 // ConcatenatePages fills one page from the shards in turn. collect returns the number of items in a shard's page.
-func (c Client) ConcatenatePages(ctx context.Context, shardCount uint32, query *shardpb.Query, request PageRequest, collect func(*shardpb.QueryResult) int) (nextPageToken string, err error) {
+func (c Client) ConcatenatePages(ctx context.Context, shardCount uint32, query *shardpb.Query, request PageRequest, collect func(shard uint32, page *shardpb.QueryResult) int) (nextPageToken string, err error) {
 	position, remaining, err := ParsePageRequest(request)
 	if err != nil {
 		return "", err
@@ -86,7 +86,7 @@ func (c Client) ConcatenatePages(ctx context.Context, shardCount uint32, query *
 		if err != nil {
 			return "", err
 		}
-		remaining -= int32(collect(page))
+		remaining -= int32(collect(shard, page))
 		byteCount += page.SizeVT()
 		position.RecordPage(shard, page)
 		if len(page.NextPageToken) > 0 {

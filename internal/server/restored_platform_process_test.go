@@ -1,0 +1,83 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+)
+
+func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
+	t.Parallel()
+	for _, history := range []string{"wiped", "stale"} {
+		t.Run(history, func(t *testing.T) {
+			t.Parallel()
+			shape := devcluster.NewShape(3, 2)
+			shape.ServerCount, shape.ShardCount = 1, 2
+			c, ctx := clustertest.Start(t, shape), t.Context()
+			server, first, second := c.FindProcess("server-0"), c.FindProcess("p2-c0"), c.FindProcess("p2-c1")
+			waitUntilConnected := func(operator *client.Client, cell string, shard uint32) {
+				require.WaitUntil(t, cell+" is connected to its shard", func() bool {
+					response, _ := operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: cell})
+					found := response.GetCell()
+					return found.GetIncarnation() > 0 && found.Shard == shard && found.State != umbrav1.CellState_CELL_STATE_UNREACHABLE && found.State != umbrav1.CellState_CELL_STATE_LOST
+				})
+			}
+			backupPath := filepath.Join(t.TempDir(), "ledger.backup")
+			require.Value(c.RunCommand(t, "backup", "create", backupPath))
+
+			// A publication between the two calls would assign the platform.
+			c.FindProcess("simulator").Stop()
+			require.Value(c.RunCommand(t, "cluster", "drain-platform", "p2"))
+			first.Stop()
+			second.Stop()
+			require.WaitUntil(t, "the platform is retired", func() bool { return getError(c.RunCommand(t, "cluster", "retire-platform", "p2")) == nil })
+			require.Value(c.RunCommand(t, "cluster", "add-platform", "p2", "--shard", "1"))
+			require.NoError(t, c.FindProcess("simulator").Start(ctx))
+			require.NoError(t, second.Start(ctx))
+			// The success shows that the agent has got a schedule from shard 1.
+			spec := newTestSpec(10, "p2")
+			spec.Duration = durationpb.New(time.Millisecond)
+			require.WaitUntil(t, "shard 1 has the platform's limits", func() bool {
+				response, _ := c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p2-c1"})
+				return response.GetCell().GetPowerLimitWatts() > 0
+			})
+			require.Value(c.Tenant.Submit(ctx, "job", spec))
+			waitForState(t, c.Tenant, "job", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			second.Stop()
+
+			server.Kill()
+			credentialsDirectory := server.Argv[slices.Index(server.Argv, "--credentials-dir")+1]
+			require.NoError(t, os.RemoveAll(server.DataDirectory))
+			require.NoError(t, os.RemoveAll(credentialsDirectory))
+			require.Value(c.RunCommand(t, "backup", "restore", backupPath, "--name", server.Name, "--credentials-dir", credentialsDirectory, "--data-dir", server.DataDirectory))
+			require.NoError(t, server.Start(ctx))
+			operator := c.Operator.WithToken(require.Value(require.Value(provision.OpenCluster(credentialsDirectory)).IssueToken(auth.RoleOperator, "rescue")))
+			if history == "wiped" {
+				require.NoError(t, os.RemoveAll(first.DataDirectory))
+			}
+			require.NoError(t, first.Start(ctx))
+			waitUntilConnected(operator, "p2-c0", 0)
+
+			require.NoError(t, second.Start(ctx))
+
+			waitUntilConnected(operator, "p2-c1", 1)
+			waitUntilConnected(operator, "p2-c0", 1)
+			require.Value(umbrav1.NewBackupServiceClient(operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
+			if cells := collectAll(operator.ListCells(ctx, "")); len(cells) != 6 {
+				t.Errorf("cells = %v, expected 6", cells)
+			}
+		})
+	}
+}
