@@ -162,6 +162,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An enforced cancellation wrote large specs again | [bug-cancellation-copies-large-spec](bug-cancellation-copies-large-spec.md) |
 | An interrupted cancellation spared a requeued task | [bug-cancellation-spares-requeued-task](bug-cancellation-spares-requeued-task.md) |
 | A cell that restarted without its sandbox or engine | [bug-cell-restarts-without-sandbox](bug-cell-restarts-without-sandbox.md) |
+| A cell stayed in its platform's former shard after a restore | [bug-cell-stays-in-former-shard](bug-cell-stays-in-former-shard.md) |
 | A cell that restarted without its sensor sent no data | [bug-cell-without-reading-sends-nothing](bug-cell-without-reading-sends-nothing.md) |
 | The history checker could run without bound | [bug-checker-search-is-unbounded](bug-checker-search-is-unbounded.md) |
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
@@ -338,6 +339,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
+| The restore's report called known outcomes unknown | [bug-report-hides-known-outcomes](bug-report-hides-known-outcomes.md) |
 | The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |

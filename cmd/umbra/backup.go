@@ -179,7 +179,7 @@ func addRestoreRows(rows *table, reports []*umbrav1.RestoreReport) {
 		}
 		addNames("Resumes from a newer checkpoint", report.NewerCheckpoints)
 		addNames("May run again, also if it was cancelled or has ended since the backup", report.MayRunAgain)
-		addNames("Ended, outcome unknown", report.EndedTasks)
+		addNames("Ended since the backup, see the task for its outcome", report.EndedTasks)
 		addNames("Lost, submit again", report.UnknownTasks)
 		addNames("Checkpoint lost", report.LostCheckpoints)
 		if report.Truncated {
