@@ -12,4 +12,6 @@ Two designs were dropped. Letting any former publisher lower the limits lets a w
 
 **Cost.** A wrong publisher that holds a cell for an hour, or for longer than the right one did, keeps it until an operator frees it. A replaced publisher can return within its successor's first hour; the publications cannot tell that from hardware that returns after an outage. That is the known issue `replaced-publisher-returns`. Claims need version 3 of the directory.
 
+A later attempt let a former publisher return only with a lower limit. That refused the replaced publisher, but a wrong one with a low limit then locked the right one out, and `TestDisplacedPublisherTakesItsCellBackUntilAnOperatorFreesIt` failed.
+
 **Tests.** `internal/planner/displaced_publisher_test.go`.

@@ -15,4 +15,4 @@ The same test found that a publisher which restarted its sequence within one inc
 **An omitted cell,** found by an independent test of the connectors, sensed 0 W while its last publication still held, so tasks were accepted there and never ran. A repeated entry, or one without
 its platform, was likewise sensed but not published. The adapter now completes each version once, for both uses. The test is `TestOmittedOrRepeatedCellIsPublishedAsStopped`.
 A test of that fix found that publishing the cell for ever locks out its next publisher, so that ends with the servers' first answer (`TestOmittedCellIsPublishedUntilTheServersHaveAnswered`).
-After a restart the adapter does not know the platform of an omitted cell, and cannot publish it.
+A restart needed [another fix](bug-adapter-forgets-omitted-cell.md).

@@ -19,7 +19,17 @@ CPU time of the agent and the engines over 4 s, at 7.5 W a core. Each figure is 
 lose all their work with the cell. The second row shows that this is the ordinary response to a cut, so refusing drains would not remove the excess.
 With 8 W, the moves ran one at a time, and the drain took three times as long. Nothing holds a move to one core either.
 
-Pacing was not built. The four moves took 51 J, which 0.2 W supplies in over four minutes, and a cell at its safety share never does.
+The four moves took 51 J, which 0.2 W supplies in over four minutes, and a cell at its safety share never does.
 A fix must save before a forecast cut, or reserve power for saves beside the safety share. Neither helps after an unforecast cut to that share.
+
+**Second attempt.** A token bucket of CPU time paced captures and transfers to the cell's free power, with a floor of 1% of a core. Results, failing cells and jobs with little slack were exempt. Each row is one run of four jobs.
+
+| Spare power | Memory of a job | Median draw | Peak | Moved |
+| --- | --- | --- | --- | --- |
+| 8 W | 300 MiB | 8.4 W | 12.7 W | 4 in 20 s |
+| 0.2 W | 300 MiB | 0.2 W | 3.4 W | 0 in 560 s |
+| 0 W | 40 MiB | 2.0 W | 3.4 W | 0 in 560 s |
+
+It was not kept. It held 0.2 W in the first 24 s of a drain, but later exceeded the limit, and no move ended under a deep cut. The cause of that excess was not found.
 
 **Test.** `TestSaveStaysWithinThePowerOfItsJob`, an expected failure.

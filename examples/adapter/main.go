@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -84,9 +85,11 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 	var previous os.FileInfo
 	var knownCells []*umbrav1.CellTelemetry
 	var unreadableTime time.Duration
+	history := loadCellHistory(o.credentialsDirectory)
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		info, err := os.Stat(o.path)
-		if err != nil || os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size() {
+		formerCells := history.listSensedCells(latest)
+		if err != nil || len(formerCells) == 0 && os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size() {
 			continue
 		}
 		request := &umbrav1.PublishTelemetryRequest{}
@@ -107,13 +110,14 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 			knownCells = superseded.Cells
 		}
 		listedCells := request.Cells
-		if request.Cells = completeCells(listedCells, knownCells); err == nil {
+		if request.Cells = completeCells(listedCells, slices.Concat(knownCells, formerCells)); err == nil {
 			knownCells = listedCells
 		}
 		previous, unreadableTime = info, 0
 		sequence++
 		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))
 		latest.store(request)
+		history.recordCells(request.Cells)
 	}
 }
 

@@ -21,6 +21,8 @@ type latestTelemetry struct {
 	replaced chan struct{}
 	// publishedSequence is that of the last version that the servers have answered.
 	publishedSequence atomic.Uint64
+	// sensedCells has a key for each cell whose agent has called Sense.
+	sensedCells sync.Map
 }
 
 func newLatestTelemetry() *latestTelemetry { return &latestTelemetry{replaced: make(chan struct{})} }
@@ -50,6 +52,9 @@ func (s *sensor) Sense(stream umbrav1.HardwareService_SenseServer) error {
 	cells, err := hardware.ListCallerCells(stream.Context())
 	if err != nil {
 		return err
+	}
+	for _, name := range cells {
+		s.latest.sensedCells.Store(name, true)
 	}
 	requests, ended := hardware.ReceiveRequests(stream)
 	for confirmedNumber := uint64(0); ; {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,9 +18,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
+func pollUntilCleanup(t *testing.T, path string, latest *latestTelemetry) {
+	o := options{credentialsDirectory: t.TempDir(), path: path, validity: time.Hour}
+	var poller sync.WaitGroup
+	poller.Go(func() { pollFile(t.Context(), o, latest) })
+	t.Cleanup(poller.Wait)
+}
+
 func TestBadValueHidesNoCut(t *testing.T) {
 	path, latest := filepath.Join(t.TempDir(), "telemetry.json"), newLatestTelemetry()
-	go pollFile(t.Context(), options{path: path, validity: time.Hour}, latest)
+	pollUntilCleanup(t, path, latest)
 	for _, test := range []struct {
 		first, second string
 		expected      [2]float64
@@ -79,7 +87,7 @@ func TestOmittedOrRepeatedCellIsPublishedAsStopped(t *testing.T) {
 // startPolling returns a function that replaces the file, and returns the version that results.
 func startPolling(t *testing.T, latest *latestTelemetry) (writeCells func(cells string) *umbrav1.PublishTelemetryRequest) {
 	path := filepath.Join(t.TempDir(), "telemetry.json")
-	go pollFile(t.Context(), options{path: path, validity: time.Hour}, latest)
+	pollUntilCleanup(t, path, latest)
 	return func(cells string) *umbrav1.PublishTelemetryRequest {
 		_, replaced := latest.load()
 		require.NoError(t, os.WriteFile(path+".new", []byte(`{"cells": [`+cells+`]}`), 0o600))
