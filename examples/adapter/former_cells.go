@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -25,11 +24,7 @@ type cellHistory struct {
 
 func loadCellHistory(directory string) *cellHistory {
 	h := &cellHistory{path: filepath.Join(directory, "published-cells.json"), stored: &umbrav1.PublishTelemetryRequest{}}
-	content, err := os.ReadFile(h.path)
-	if err == nil {
-		err = protojson.Unmarshal(content, h.stored)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := readMessage(h.path, h.stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Error("the list of published cells is unreadable", "path", h.path, "error", err)
 	}
 	h.formerCells = slices.Clone(h.stored.Cells)

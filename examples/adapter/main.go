@@ -83,19 +83,20 @@ func runAdapter(ctx context.Context, o options) error {
 func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 	incarnation, sequence := uint64(time.Now().UnixMicro()), uint64(0)
 	var previous os.FileInfo
+	var wasMissing bool
 	var knownCells []*umbrav1.CellTelemetry
 	var unreadableTime time.Duration
 	history := loadCellHistory(o.credentialsDirectory)
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		info, err := os.Stat(o.path)
-		formerCells := history.listSensedCells(latest)
-		if err != nil || len(formerCells) == 0 && os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size() {
+		isMissing, formerCells := err != nil, history.listSensedCells(latest)
+		if len(formerCells) == 0 && (isMissing && wasMissing || isSameVersion(info, previous)) {
+			unreadableTime = 0
 			continue
 		}
-		request := &umbrav1.PublishTelemetryRequest{}
-		content, err := os.ReadFile(o.path)
-		if err == nil {
-			err = protojson.Unmarshal(content, request)
+		request, writtenAt := &umbrav1.PublishTelemetryRequest{}, time.Now()
+		if !isMissing {
+			writtenAt, err = info.ModTime(), readMessage(o.path, request)
 		}
 		if err != nil {
 			if unreadableTime += pollInterval; unreadableTime < parseTimeout {
@@ -113,12 +114,28 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 		if request.Cells = completeCells(listedCells, slices.Concat(knownCells, formerCells)); err == nil {
 			knownCells = listedCells
 		}
-		previous, unreadableTime = info, 0
+		previous, wasMissing, unreadableTime = info, isMissing, 0
+		if err != nil && len(request.Cells) == 0 {
+			continue // There is no cell to stop, and agents get no readings that the servers lack.
+		}
 		sequence++
-		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))
+		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(writtenAt.Add(o.validity))
 		latest.store(request)
 		history.recordCells(request.Cells)
 	}
+}
+
+// isSameVersion reports whether info and previous, which may be nil, describe one unchanged file.
+func isSameVersion(info, previous os.FileInfo) bool {
+	return os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size()
+}
+
+func readMessage(path string, message *umbrav1.PublishTelemetryRequest) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return protojson.Unmarshal(content, message)
 }
 
 // publishVersions resends the newest version until it commits. The client fails over and backs off.

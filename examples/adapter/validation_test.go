@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -119,4 +120,36 @@ func TestCellThatWasOmittedBeforeTheStartIsPublishedAsItIsSensed(t *testing.T) {
 		violation = fmt.Errorf("readings = %v, published cells = %v", readings, version.Cells)
 	}
 	require.ExpectedFailure(t, "adapter-forgets-omitted-cell", violation)
+}
+
+func TestMissingFileStopsEveryCellUntilItReturns(t *testing.T) {
+	path, latest := filepath.Join(t.TempDir(), "telemetry.json"), newLatestTelemetry()
+	require.NoError(t, os.WriteFile(path, []byte(`{"cells": [{"cell": "a", "powerLimitWatts": 600}]}`), 0o600))
+	pollUntilCleanup(t, path, latest)
+	waitForLimit := func(expectedWatts float64) {
+		require.WaitUntil(t, fmt.Sprint("the limit is ", expectedWatts), func() bool {
+			version, _ := latest.load()
+			return version != nil && version.Cells[0].PowerLimitWatts == expectedWatts && version.ValidUntil.AsTime().After(time.Now())
+		})
+	}
+	waitForLimit(600)
+
+	require.NoError(t, os.Rename(path, path+".moved"))
+	waitForLimit(0)
+	require.NoError(t, os.Rename(path+".moved", path))
+	waitForLimit(600)
+}
+
+// A version would make the cells of another publisher sense 0 W, while they still get tasks.
+func TestFileThatWasNeverReadableYieldsNoVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		latest := newLatestTelemetry()
+		pollUntilCleanup(t, filepath.Join(t.TempDir(), "absent.json"), latest)
+
+		time.Sleep(5 * parseTimeout)
+
+		if version, _ := latest.load(); version != nil {
+			t.Errorf("version = %v, expected none", version)
+		}
+	})
 }
