@@ -151,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | --- | --- |
 | Acknowledged checkpoints were abandoned on a guess | [bug-abandoned-checkpoints](bug-abandoned-checkpoints.md) |
 | A restarted adapter forgot an omitted cell | [bug-adapter-forgets-omitted-cell](bug-adapter-forgets-omitted-cell.md) |
+| The adapter ignored a missing file | [bug-adapter-ignores-missing-file](bug-adapter-ignores-missing-file.md) |
 | Agents of a recreated cluster looked ready and ran nothing | [bug-agent-of-earlier-cluster](bug-agent-of-earlier-cluster.md) |
 | An agent panicked during its shutdown, and lost a result | [bug-agent-panics-at-shutdown](bug-agent-panics-at-shutdown.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
