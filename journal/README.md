@@ -276,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job did not run until its scheduled eviction | [bug-job-idle-before-eviction](bug-job-idle-before-eviction.md) |
 | A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
 | No watch could pass a commit of over 64 MiB | [bug-large-commit-blocks-watch](bug-large-commit-blocks-watch.md) |
+| Each update copied a large spec on every server | [bug-updates-copy-large-spec](bug-updates-copy-large-spec.md) |
 | Large specs kept a schedule from its agent, and blocked a drain | [bug-large-specs-wedge-cell](bug-large-specs-wedge-cell.md) |
 | A late capture revived a cancelled task after a restore | [bug-late-capture-revives-cancelled-task](bug-late-capture-revives-cancelled-task.md) |
 | A task whose exit was credited late could not be requeued | [bug-late-exit-cannot-be-requeued](bug-late-exit-cannot-be-requeued.md) |

@@ -49,9 +49,9 @@ func ReplaceSpec(task *ledgerpb.Task, spec *ledgerpb.Spec) *ledgerpb.Task {
 	return copied
 }
 
-// OmitLargeSpecs returns the transaction without the large specs that the state had
-// before it, or nil if it has no large spec. It may run on any goroutine.
-func (c *Change) OmitLargeSpecs() (reduced *ledgerpb.Transaction) {
+// OmitLargeSpecs returns the transaction without the large specs that the state had before it, or nil if it has no large spec.
+// If mayOmitAmended is set, it also replaces a spec that is only amended by a SpecUpdate. It may run on any goroutine.
+func (c *Change) OmitLargeSpecs(mayOmitAmended bool) (reduced *ledgerpb.Transaction) {
 	for index, task := range c.Transaction.Tasks {
 		if !IsLargeSpec(task.Spec) {
 			continue
@@ -60,18 +60,39 @@ func (c *Change) OmitLargeSpecs() (reduced *ledgerpb.Transaction) {
 			reduced = CopyMessage(c.Transaction)
 			reduced.Tasks = slices.Clone(reduced.Tasks)
 		}
-		if task.Spec == c.Tasks[index].Old.GetSpec() {
-			reduced.Tasks[index] = ReplaceSpec(task, nil)
+		if previous := c.Tasks[index].Old.GetSpec(); task.Spec != previous {
+			if !mayOmitAmended || !IsLargeSpec(previous) || task.Spec.Revision == previous.Revision {
+				continue
+			}
+			update := &ledgerpb.SpecUpdate{TaskIndex: uint32(index), Amendment: GetAmendment(task.Spec), Original: task.Spec.Original, Revision: task.Spec.Revision}
+			if !proto.Equal(applySpecUpdate(previous, update), task.Spec) {
+				continue
+			}
+			reduced.SpecUpdates = append(reduced.SpecUpdates, update)
 		}
+		reduced.Tasks[index] = ReplaceSpec(task, nil)
 	}
 	return reduced
 }
 
+// applySpecUpdate returns the successor of previous, with which it shares its large fields.
+func applySpecUpdate(previous *ledgerpb.Spec, update *ledgerpb.SpecUpdate) *ledgerpb.Spec {
+	spec := CopyMessage(previous)
+	spec.Original, spec.Revision = update.Original, update.Revision
+	ApplyAmendment(spec, update.Amendment)
+	return spec
+}
+
 // RestoreSpecs undoes OmitLargeSpecs in the transaction that is applied next. Apply refuses a task that still has no spec.
 func (s *State) RestoreSpecs(transaction *ledgerpb.Transaction) {
-	for _, task := range transaction.Tasks {
+	updates := transaction.SpecUpdates
+	transaction.SpecUpdates = nil
+	for index, task := range transaction.Tasks {
 		if task.Spec == nil {
 			task.Spec = s.tasks.peek(task.Id).GetSpec()
+		}
+		if len(updates) > 0 && int(updates[0].TaskIndex) == index && task.Spec != nil {
+			task.Spec, updates = applySpecUpdate(task.Spec, updates[0]), updates[1:]
 		}
 	}
 }

@@ -23,8 +23,8 @@ const targetBatchBytes = 1 << 20
 
 // encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the
 // length of that prefix. It sets the Encoded field of each to a part of data.
-// Only if mayOmitSpecs is set may the batch have BatchFormatVersion.
-func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs bool) (data []byte, changeCount int, err error) {
+// Only if mayOmitSpecs is set may the batch have BatchFormatVersion, and only with mayOmitAmended too a SpecUpdate.
+func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs, mayOmitAmended bool) (data []byte, changeCount int, err error) {
 	type sizedTransaction struct {
 		*ledgerpb.Transaction
 		size int
@@ -35,7 +35,7 @@ func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs bool) (data
 		change := changes[changeCount]
 		transaction := sizedTransaction{change.Transaction, change.Transaction.SizeVT()}
 		if mayOmitSpecs && transaction.size > ledger.MaxInlineSpecBytes {
-			if reduced := change.OmitLargeSpecs(); reduced != nil {
+			if reduced := change.OmitLargeSpecs(mayOmitAmended); reduced != nil {
 				transaction, batch.FormatVersion = sizedTransaction{reduced, reduced.SizeVT()}, BatchFormatVersion
 			}
 		}

@@ -235,7 +235,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		c.leadership.Leader = event.Leader
 		if event.Ready {
 			c.leadership.Term = event.Term
-			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded}
+			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded, hasVersion3: c.hasVersion3}
 			c.state.SetFollower(false)
 			c.startPlanner()
 		}

@@ -2,34 +2,65 @@ package shard
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestUpdateDoesNotReplicateALargeSpecAgain(t *testing.T) {
-	leader := newFollower(t)
-	leader.isUpgraded = func() bool { return true }
-	specCount := 0
-	leader.log.onPropose = func(entry []byte) { specCount += bytes.Count(entry, []byte(largeLabels["large"])) }
-	leader.leadCells(1)
-	submit := makeLargeSubmit("task")
-	update := &ledgerpb.AmendCommand{
-		Key: &ledgerpb.TaskKey{Tenant: "a", RequestId: "task"}, Changes: &ledgerpb.Amendment{Deadline: submit.GetSubmit().Spec.Deadline + 1},
-	}
+	const updateCount = 3
+	// A server without version 3 would ignore a SpecUpdate.
+	for hasVersion3, expectedSpecCount := range map[bool]int{true: 1, false: 1 + updateCount} {
+		leader, follower, specCount := newFollower(t), newFollower(t), 0
+		leader.hasVersion3 = func() bool { return hasVersion3 }
+		var entries [][]byte
+		leader.log.onPropose = func(entry []byte) { entries = append(entries, entry) }
+		leader.leadCells(1)
+		commands := []*ledgerpb.Command{makeLargeSubmit("task")}
+		deadline := commands[0].GetSubmit().Spec.Deadline
+		for range updateCount {
+			deadline++
+			commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Update{Update: &ledgerpb.AmendCommand{
+				Key: &ledgerpb.TaskKey{Tenant: "a", RequestId: "task"}, Changes: &ledgerpb.Amendment{Deadline: deadline},
+			}}})
+		}
 
-	for _, command := range []*ledgerpb.Command{submit, {Kind: &ledgerpb.Command_Update{Update: update}}} {
-		call := leader.submit(command)
-		if leader.settle(); call.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NONE {
-			t.Fatalf("result = %.200v, expected no refusal", call.results[0])
+		for _, command := range commands {
+			call := leader.submit(command)
+			if leader.settle(); call.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NONE {
+				t.Fatalf("result = %.200v, expected no refusal", call.results[0])
+			}
+		}
+		for _, entry := range entries {
+			follower.deliverEvent(follower.makeEntry(leader.log.term, entry))
+			specCount += bytes.Count(entry, []byte(largeLabels["large"]))
+		}
+
+		if specCount != expectedSpecCount {
+			t.Errorf("with hasVersion3=%t, the log has %d copies of the spec, expected %d", hasVersion3, specCount, expectedSpecCount)
+		}
+		expected := leader.state.FindTask("a", "task")
+		for name, replica := range map[string]*fixture{"follower": follower, "leader's store": leader.loadCopy(), "follower's store": follower.loadCopy()} {
+			if actual := replica.state.FindTask("a", "task"); !proto.Equal(actual, expected) || actual.Spec.Deadline != deadline {
+				t.Errorf("with hasVersion3=%t, the %s has a task with deadline=%d that differs from the leader's, expected %d", hasVersion3, name, actual.GetSpec().GetDeadline(), deadline)
+			}
 		}
 	}
+}
 
-	var violation error
-	if specCount > 1 {
-		violation = fmt.Errorf("the log has %d copies of the spec, expected 1", specCount)
-	}
-	require.ExpectedFailure(t, "updates-copy-large-spec", violation)
+// loadCopy returns a replica that has loaded a snapshot of f's store.
+func (f *fixture) loadCopy() *fixture {
+	require.NoError(f.t, f.records.Flush())
+	var stream bytes.Buffer
+	snapshot := require.Value(f.records.OpenSnapshot())
+	require.Value(snapshot.WriteTo(&stream))
+	require.NoError(f.t, snapshot.Close())
+	loaded := newFollower(f.t)
+	require.NoError(f.t, loaded.records.StageSnapshot(snapshot.Position(), &stream))
+	loaded.deliverEvent(consensus.Event{Kind: consensus.EventSnapshot, Position: snapshot.Position()})
+	return loaded
 }

@@ -12,9 +12,10 @@ import (
 // holds whatever has accumulated, so batches grow with the load and add no delay
 // without it. proposeQueued runs on a worker, and the other methods in Step.
 type proposer struct {
-	log        Log
-	term       uint64
-	isUpgraded func() bool
+	log  Log
+	term uint64
+	// isUpgraded and hasVersion3 are those of Core.
+	isUpgraded, hasVersion3 func() bool
 
 	mutex     sync.Mutex
 	unencoded []*ledger.Change
@@ -56,7 +57,7 @@ func (p *proposer) proposeQueued() {
 }
 
 func (p *proposer) proposeBatch(changes []*ledger.Change) (changeCount int, err error) {
-	entry, changeCount, err := encodeBatch(p.term, changes, p.isUpgraded())
+	entry, changeCount, err := encodeBatch(p.term, changes, p.isUpgraded(), p.hasVersion3())
 	if err != nil {
 		return 0, err
 	}

@@ -53,7 +53,7 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string) error {
 		}
 		for _, transaction := range replication.PlanRestore(state, now, platforms) {
 			changes := []*ledger.Change{state.Load(transaction)}
-			data, _, err := encodeBatch(position.Term, changes, false)
+			data, _, err := encodeBatch(position.Term, changes, false, false)
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ func TestUpgradeGivesNoRevisionALaterSpec(t *testing.T) {
 				ledger.ReviseSpec(task).Original = &ledgerpb.Amendment{Deadline: deadlines[0]}
 				task.Spec.Deadline = deadline
 			}
-			f.commitOmittingSpec(task)
+			f.commitOmittingSpec(task, false)
 		}
 		require.NoError(t, require.Value(f.OpenSnapshot()).Close())
 		// Commit c299a07 wrote neither the rows of amendments nor their sequence.

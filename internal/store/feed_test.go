@@ -17,12 +17,12 @@ func TestRecentCommitsKeepFewLargeSpecs(t *testing.T) {
 	f := openFixture(t, Config{FS: vfs.NewMem()})
 	spec := &ledgerpb.Spec{Platforms: []string{strings.Repeat("p", 1<<20)}}
 	for index := range uint64(taskCount) {
-		f.commitOmittingSpec(&ledgerpb.Task{Id: index + 1, Tenant: "a", RequestId: fmt.Sprint(index), Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: spec})
+		f.commitOmittingSpec(&ledgerpb.Task{Id: index + 1, Tenant: "a", RequestId: fmt.Sprint(index), Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: spec}, false)
 	}
 	for index := range uint64(taskCount) {
 		task := ledger.CopyMessage(f.state.Task(index + 1))
 		task.Status = succeeded
-		f.commitOmittingSpec(task)
+		f.commitOmittingSpec(task, false)
 	}
 	require.NoError(t, f.Flush())
 

@@ -28,10 +28,16 @@ func MayOmitSpecs(batch []byte) bool {
 	return version > InlineFormatVersion
 }
 
+// specBatch holds the rows of one write. It has only the last spec of each task, however often the write amends that.
+type specBatch struct {
+	*pebble.Batch
+	specs map[uint64]*ledgerpb.Spec
+}
+
 // writeSpecs gives the large specs of commits their rows. It commits a batch of
 // its own, because the records of unflushed tasks are visible before the write's batch.
 func (s *Store) writeSpecs(w *writer, commits []Commit) error {
-	batch := w.db.NewIndexedBatch()
+	batch := specBatch{w.db.NewIndexedBatch(), map[uint64]*ledgerpb.Spec{}}
 	defer batch.Close()
 	for _, commit := range commits {
 		if !MayOmitSpecs(commit.Data) {
@@ -40,11 +46,17 @@ func (s *Store) writeSpecs(w *writer, commits []Commit) error {
 		w.progress.FormatVersion = FormatVersion
 		for _, change := range commit.Changes {
 			encodedTasks := change.ScanTasks()
-			for _, task := range change.Transaction.Tasks {
-				if err := s.addSpec(w, batch, task, ledger.HasSpec(encodedTasks.ScanNext())); err != nil {
+			for index, task := range change.Transaction.Tasks {
+				if err := s.addSpec(w, batch, change.Tasks[index].Old, task, ledger.HasSpec(encodedTasks.ScanNext())); err != nil {
 					return err
 				}
 			}
+		}
+	}
+	for id, spec := range batch.specs {
+		encoded, err := spec.MarshalVT()
+		if err := errors.Join(err, batch.Set(makeNumberKey(tableSpecs, id), encoded, nil)); err != nil {
+			return err
 		}
 	}
 	w.unflushedBytes += batch.Len()
@@ -52,7 +64,7 @@ func (s *Store) writeSpecs(w *writer, commits []Commit) error {
 }
 
 // addSpec adds the row that the task's record, or a later one, needs. A task that was created in a batch of InlineFormatVersion has none yet.
-func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isInline bool) (err error) {
+func (s *Store) addSpec(w *writer, batch specBatch, old, task *ledgerpb.Task, isInline bool) (err error) {
 	isFinished := ledger.IsFinished(task)
 	if isInline && (isFinished || !ledger.IsLargeSpec(task.Spec)) {
 		delete(w.liveSpecIDs, task.Id)
@@ -63,10 +75,11 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 	if isFinished {
 		delete(w.liveSpecIDs, task.Id)
 	}
-	if !isInline && !hasRow {
+	isRevised := isInline || old.GetSpec().GetRevision() != task.Spec.Revision
+	if !isRevised && !hasRow {
 		hasRow, err = s.readRecord(key, &ledgerpb.Spec{})
 	}
-	if err != nil || !isInline && hasRow {
+	if err != nil || !isRevised && hasRow {
 		return err
 	}
 	if task.Spec.Original != nil {
@@ -74,19 +87,22 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 			return err
 		}
 	}
-	encoded, err := task.Spec.MarshalVT()
-	return errors.Join(err, batch.Set(key, encoded, nil))
+	batch.specs[task.Id] = task.Spec
+	return nil
 }
 
 // addAmendment saves the values of the stored spec, which the task's record is about to replace.
-func (s *Store) addAmendment(batch *pebble.Batch, task *ledgerpb.Task) error {
-	key, replaced := makeNumberKey(tableSpecs, task.Id, task.Revision), &ledgerpb.Spec{}
+func (s *Store) addAmendment(batch specBatch, task *ledgerpb.Task) error {
+	key, replaced := makeNumberKey(tableSpecs, task.Id, task.Revision), batch.specs[task.Id]
 	// After a crash, the log may repeat a record whose spec is already stored.
-	if isRepeated, err := s.readRecordFrom(batch, key, &ledgerpb.Amendment{}); isRepeated || err != nil {
+	if isRepeated, err := s.readRecordFrom(batch.Batch, key, &ledgerpb.Amendment{}); isRepeated || err != nil {
 		return err
 	}
-	if found, err := s.readRecordFrom(batch, makeNumberKey(tableSpecs, task.Id), replaced); !found {
-		return err
+	if replaced == nil {
+		replaced = &ledgerpb.Spec{}
+		if found, err := s.readRecord(makeNumberKey(tableSpecs, task.Id), replaced); !found {
+			return err
+		}
 	}
 	encoded, err := ledger.GetAmendment(replaced).MarshalVT()
 	return errors.Join(err, batch.Set(key, encoded, nil))

@@ -17,10 +17,10 @@ import (
 )
 
 // commitOmittingSpec commits task in a batch of FormatVersion, as a shard does.
-func (f *fixture) commitOmittingSpec(task *ledgerpb.Task) {
+func (f *fixture) commitOmittingSpec(task *ledgerpb.Task, mayOmitAmended bool) {
 	transaction := &ledgerpb.Transaction{Sequence: f.state.Sequence() + 1, Time: f.now, Tasks: []*ledgerpb.Task{task}}
 	change := f.state.Load(transaction)
-	reduced := change.OmitLargeSpecs()
+	reduced := change.OmitLargeSpecs(mayOmitAmended)
 	change.EncodeAs(reduced, make([]byte, reduced.SizeVT()))
 	f.Append(Commit{
 		Position: raftlog.Position{Index: transaction.Sequence + 1, Term: 1},
@@ -30,6 +30,11 @@ func (f *fixture) commitOmittingSpec(task *ledgerpb.Task) {
 }
 
 func TestFeedHasTheLargeSpecOfEachRevisionAsItWasAmended(t *testing.T) {
+	t.Run("whole specs", func(t *testing.T) { testFeedOfAmendedSpec(t, false) })
+	t.Run("spec updates", func(t *testing.T) { testFeedOfAmendedSpec(t, true) })
+}
+
+func testFeedOfAmendedSpec(t *testing.T, mayOmitAmended bool) {
 	const retention = 100_000
 	config := Config{FS: vfs.NewMem()}
 	f := openFixture(t, config)
@@ -47,7 +52,7 @@ func TestFeedHasTheLargeSpecOfEachRevisionAsItWasAmended(t *testing.T) {
 		if index == len(expectedDeadlines)-1 {
 			task.Status = succeeded
 		}
-		f.commitOmittingSpec(task)
+		f.commitOmittingSpec(task, mayOmitAmended)
 	}
 	// The recent commits in memory have their specs.
 	require.NoError(t, f.Flush())
@@ -103,7 +108,7 @@ func TestAmendedSpecWithoutAmendmentRowsKeepsItsValues(t *testing.T) {
 			spec := ledger.ReviseSpec(task)
 			spec.Deadline, spec.Original = 2000, &ledgerpb.Amendment{Deadline: 1000}
 		}
-		f.commitOmittingSpec(task)
+		f.commitOmittingSpec(task, false)
 	}
 	f.waitUntilWritten()
 	require.NoError(t, f.db.DeleteRange(makeNumberKey(tableSpecs, 1, 0), makeNumberKey(tableSpecs, 2), pebble.NoSync))
