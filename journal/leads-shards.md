@@ -11,4 +11,4 @@
 | A cancellation is audited twice on shard 0 | [Fixed](bug-group-cancellation-needs-first-shard.md). Each shard that the call reaches audits it once. |
 | A wait misses a requeue on another shard | Repeated, and [fixed](bug-wait-misses-late-requeue.md). |
 | A task starts on a shard that an unacknowledged cancellation has not reached | True by reading. Preventing it would make every start wait for the other shards. The task is cancelled on arrival, and the guarantees state the condition. |
-| A simultaneous submission takes an ID of an array after its check | True by reading; no fix was attempted. It would have to lock up to 200,000 IDs at their homes, and release them after a server's failure. The caller gets the error, and the guarantees state the condition. |
+| A simultaneous submission takes an ID of an array after its check | Repeated, and [fixed in part](bug-partial-arrays.md). |

@@ -27,7 +27,11 @@ func omitConflictingArrays(ctx context.Context, cluster *connection, tasks []*ta
 	defer cancel(nil)
 	_, err := callConcurrently(len(arrays), func(index int) (*struct{}, error) {
 		err := checkExistingElements(checkCtx, cluster, arrays[index])
-		if client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded {
+		// Among other tasks it must not go first, since they may form a cycle or choose the shard of its group.
+		if err == nil && len(arrays[index]) == len(tasks) {
+			err = submitFirstElement(checkCtx, cluster, tasks[0])
+		}
+		if isOutage(err) {
 			cancel(err)
 		}
 		isConflicting[index] = err != nil
@@ -50,6 +54,24 @@ func omitConflictingArrays(ctx context.Context, cluster *connection, tasks []*ta
 			slices.ContainsFunc(task.Spec.Inputs, func(input *umbrav1.Input) bool { return isOmitted[input.Task] })
 	})
 	return kept, fmt.Errorf("%w\nnot submitted: %s of these arrays, or depending on them", err, formatCount(len(tasks)-len(kept), "task"))
+}
+
+func isOutage(err error) bool {
+	return client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded
+}
+
+// submitFirstElement submits index 0 of an array alone, so that only one of two simultaneous arrays adds
+// tasks. It returns only a conflict or an outage; the submission of all tasks reports any other error.
+func submitFirstElement(ctx context.Context, cluster *connection, element *taskfile.Task) error {
+	_, err := cluster.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: element.RequestID, Spec: element.Spec})
+	if status.Code(err) == codes.AlreadyExists {
+		result, _ := resubmitTask(ctx, cluster, element)
+		err = result.Err
+	}
+	if status.Code(err) != codes.AlreadyExists && !isOutage(err) {
+		return nil
+	}
+	return addOrigin(element, addTaskID("submit", element.RequestID, err))
 }
 
 // checkExistingElements returns an error unless each of an array's IDs is unused, or is from an earlier submission of the same array.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -49,8 +50,8 @@ func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.Subm
 			batch = append(batch, client.MakeArrayElement(request, next))
 		}
 		for index, entry := range s.decideRequests(ctx, batch, submission.IgnoreFinished) {
-			if failure := status.Convert(entry.Err); failure != nil {
-				return nil, status.Errorf(failure.Code(), "task %q: %s", batch[index].RequestId, failure.Message())
+			if err := describeElementError(batch[index], entry.Err); err != nil {
+				return nil, err
 			}
 			if entry.Task.Status != ledgerpb.Status_STATUS_REJECTED {
 				continue
@@ -64,8 +65,18 @@ func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.Subm
 	return response, nil
 }
 
+// describeElementError adds the request ID of element to err, which may be nil.
+func describeElementError(element *umbrav1.SubmitTaskRequest, err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := status.Convert(err)
+	return status.Errorf(failure.Code(), "task %q: %s", element.RequestId, failure.Message())
+}
+
 // checkArrayIDs refuses an array, before it has any task, if one of its request IDs belongs to another task or array.
 func (s *taskService) checkArrayIDs(ctx context.Context, tenant string, request *umbrav1.SubmitTaskArrayRequest) error {
+	var existingIndex atomic.Uint32
 	current, err := s.readView(ctx)
 	for first := uint32(0); err == nil && first < request.Size; first += arrayLookupIDs {
 		filter, indexes := &storepb.TaskFilter{Tenant: tenant}, map[string]uint32{}
@@ -76,6 +87,7 @@ func (s *taskService) checkArrayIDs(ctx context.Context, tenant string, request 
 		err = shardclient.ForEachShard(current.ShardCount, func(shard uint32) (conflict error) {
 			err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}, func(page *shardpb.QueryResult) {
 				for _, task := range page.Tasks {
+					existingIndex.Store(indexes[task.RequestId])
 					if index, array := indexes[task.RequestId], task.Spec.GetArray(); conflict == nil && (array.GetIndex() != index || array.GetSize() != request.Size) {
 						conflict = status.Errorf(codes.AlreadyExists, "task %q exists, and is not index %d of an array of %d", task.RequestId, index, request.Size)
 					}
@@ -84,7 +96,12 @@ func (s *taskService) checkArrayIDs(ctx context.Context, tenant string, request 
 			return cmp.Or(conflict, err)
 		})
 	}
-	return err
+	if err != nil || existingIndex.Load() == 0 {
+		return err
+	}
+	// The earlier array may lack its first task. Repeating one that it has compares the specs.
+	element := client.MakeArrayElement(request, existingIndex.Load())
+	return describeElementError(element, s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{element}, submission.IgnoreFinished)[0].Err)
 }
 
 func checkArray(request *umbrav1.SubmitTaskArrayRequest, specBytes int) error {
