@@ -317,6 +317,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Directories in outputs were refused, dropped or uncharged | [bug-output-directories](bug-output-directories.md) |
 | A version held outputs that its state did not cover | [bug-outputs-ahead-of-state](bug-outputs-ahead-of-state.md) |
 | The planner extended an overrunning job without end | [bug-overrun-extension-loop](bug-overrun-extension-loop.md) |
+| A refused array kept some of its tasks | [bug-partial-arrays](bug-partial-arrays.md) |
 | A drain dropped the only partner point of a job that overran | [bug-partner-point-of-overrunning-job](bug-partner-point-of-overrunning-job.md) |
 | Some paths to capacity ignored quotas and priorities | [bug-paths-without-quota](bug-paths-without-quota.md) |
 | A pause ended a blocked write with a short count | [bug-pause-shortens-calls](bug-pause-shortens-calls.md) |
