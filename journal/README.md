@@ -215,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A pause of the engine prolonged a poll | [bug-engine-pause-prolongs-poll](bug-engine-pause-prolongs-poll.md) |
 | A peek in the engine repeated bytes | [bug-engine-peek-repeats-bytes](bug-engine-peek-repeats-bytes.md) |
 | A pause of the engine gave a signal to the wrong thread | [bug-engine-signal-reaches-other-thread](bug-engine-signal-reaches-other-thread.md) |
+| An eviction discarded the result of a job that had just ended | [bug-eviction-overtakes-job-end](bug-eviction-overtakes-job-end.md) |
 | Some evictions gave a job no time to save | [bug-eviction-without-save](bug-eviction-without-save.md) |
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
@@ -246,6 +247,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job got half of its grace period | [bug-late-overrun-signal](bug-late-overrun-signal.md) |
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
+| A task starts on a shard that its cancellation has not reached | [bug-start-overtakes-cancellation](bug-start-overtakes-cancellation.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |
 | A restarted overrun lost half of a grace period that fitted | [bug-restarted-overrun-loses-grace](bug-restarted-overrun-loses-grace.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
@@ -440,6 +442,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After an upgrade, jobs with archives waited for each other | [bug-upgrade-deadlocks-jobs-with-archives](bug-upgrade-deadlocks-jobs-with-archives.md) |
 | An upgrade dropped a declared automatic mode | [bug-upgrade-drops-automatic-mode](bug-upgrade-drops-automatic-mode.md) |
 | An upgrade gave a wrong publisher a tenure of an hour | [bug-upgrade-gives-publisher-tenure](bug-upgrade-gives-publisher-tenure.md) |
+| A restart during an upgrade erased a scheduled eviction | [bug-upgrade-restart-erases-eviction](bug-upgrade-restart-erases-eviction.md) |
 | An upgraded replica refused the log of an earlier leader | [bug-upgraded-replica-refuses-log](bug-upgraded-replica-refuses-log.md) |
 | An upload could not finish while one of its holders was silent | [bug-upload-blocked-by-silent-platform](bug-upload-blocked-by-silent-platform.md) |
 | An upload reported another file as its own | [bug-upload-of-replaced-artifact](bug-upload-of-replaced-artifact.md) |

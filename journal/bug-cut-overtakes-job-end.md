@@ -12,4 +12,4 @@
 
 **Tests.** `TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult`, `TestConfirmedStopEndsTheInstance`, `TestStopOnSilentCellEndsWithoutAnAnswer` and `TestPendingStopEndsWithItsInstance` in `planner`, and `core.TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded`.
 
-**Still open.** `eviction-overtakes-job-end`. An eviction frees memory, storage or a job slot, which only the fence releases, in the transaction that starts the evicting task. Awaiting the cell would delay a critical task or a reserved window; that was not tried. A deferred task is also rejected 3 s before its deadline without an answer, as P4 requires.
+**Later.** [Evictions](bug-eviction-overtakes-job-end.md) got the same fix, and a job that is to be fenced now frees its memory at once.

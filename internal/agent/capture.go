@@ -77,6 +77,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
 	if operation.ExitedProgram != nil {
+		w.staging.Release() // An eviction may have given the storage of the unpacked inputs to another task.
 		if err := w.recordExit(ctx, operation); err != nil {
 			return err
 		}

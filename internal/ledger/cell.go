@@ -33,6 +33,8 @@ type Cell struct {
 
 	state    *State
 	capacity timeline.Load
+	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and Task.HasJobEnded hold.
+	evictedCount, endedCount int
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
 	storageTaskIDs IDSet
 	objectIDs      IDSet
@@ -151,13 +153,20 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	if task.Move != nil {
 		c.MoveCount += int(sign)
 	}
+	if task.Cell == c.Name {
+		c.JobCount += int(sign)
+	}
+	if task.HasJobEnded {
+		c.endedCount += int(sign)
+	}
+	if IsEvicted(task) {
+		c.evictedCount += int(sign)
+		return
+	}
 	c.ReservedMemory += sign * getHeldFootprint(task).Memory
 	unpackedStorage := sign * GetUnpackedStorage(task, c.Name)
 	c.ReservedStorage += unpackedStorage
 	c.UnpackedStorage += unpackedStorage
-	if task.Cell == c.Name {
-		c.JobCount += int(sign)
-	}
 }
 
 // restoreTimeline recomputes the timeline from the records, if Trim has discarded the step that contains time.

@@ -10,7 +10,7 @@ import (
 
 // Bounds that limit the size of a transaction, including one that sheds a whole cell.
 const (
-	// MaxTasksPerCell bounds the tasks that run on, are reserved on or move to one cell.
+	// MaxTasksPerCell bounds the tasks that run on, are reserved on or move to one cell. See countActiveTasks.
 	MaxTasksPerCell = 512
 	// MaxSlotWaiters more may be reserved on it while they wait for the slots of evicted jobs. That needs version 3 of the directory.
 	MaxSlotWaiters = 64
@@ -133,7 +133,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 		return fmt.Errorf("cell %q at time %d: reserved=%+v limit=%+v: %w",
 			name, max(now, step.Start), step.Reserved, step.Limit, ErrOvercommitted)
 	}
-	if cell.TaskCount() > MaxTasksPerCell+MaxSlotWaiters || cell.HasMoreInstances(MaxTasksPerCell) {
+	if cell.countActiveTasks() > MaxTasksPerCell+MaxSlotWaiters || cell.HasMoreInstances(MaxTasksPerCell) {
 		return fmt.Errorf("cell %q has %d tasks, limit %d: %w", name, cell.TaskCount(), MaxTasksPerCell, ErrOvercommitted)
 	}
 	if cell.JobCount > 0 && cell.isLost {

@@ -15,6 +15,7 @@ import (
 //   - An advance reservation occupies its window, and the storage of Task.StorageCells.
 //   - An instance occupies its cell, and its object the replicas, until the end of its
 //     reservation, or indefinitely if that does not cover its work.
+//   - An evicted instance occupies nothing while its cell has yet to confirm the stop.
 //   - Any other object occupies its replicas indefinitely.
 //
 // A job may outlast that interval, and a limit cannot take a footprint back. So
@@ -31,18 +32,27 @@ func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
 
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
 func (c *Cell) GetVacancy() timeline.Load {
-	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount())})
+	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount() - c.evictedCount)})
 }
 
-// HasMoreInstances reports whether the cell exceeds MaxTasksPerCell, and more than count of its tasks have started.
+// countActiveTasks returns TaskCount without the instances that will not run again.
+func (c *Cell) countActiveTasks() int { return c.TaskCount() - c.evictedCount - c.endedCount }
+
+// HasMoreInstances reports whether the cell's active tasks exceed MaxTasksPerCell, and more than count of them have started.
 func (c *Cell) HasMoreInstances(count int) bool {
-	if c.TaskCount() <= MaxTasksPerCell {
+	if c.countActiveTasks() <= MaxTasksPerCell {
 		return false
 	}
 	for range c.StartedTasks {
 		count--
 	}
-	return count < 0
+	return count+c.evictedCount+c.endedCount < 0
+}
+
+// IsEvicted reports whether task, which may be nil, has a pending stop that takes it off its cell. The agent then ends
+// the instance by itself, unless the job has ended. Such a job regains its storage and its slot, which may overcommit both.
+func IsEvicted(task *ledgerpb.Task) bool {
+	return task.GetPendingStop() != nil && task.PendingStop.Cell == ""
 }
 
 // ComputeReservedBytes returns the storage that each replica of a job reserves:
@@ -63,6 +73,9 @@ func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
 
 // getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
 func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
+	if IsEvicted(task) {
+		return timeline.Load{}
+	}
 	footprint := GetInstanceFootprint(task.Spec)
 	if task.HasJobEnded {
 		footprint.Memory = 0
@@ -210,6 +223,9 @@ func (s *State) checkOccupancy(change *Change) error {
 
 func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	cellName := task.GetCell()
+	if IsEvicted(old) && IsStarted(task) && !IsEvicted(task) && !task.HasJobEnded {
+		return fmt.Errorf("the evicted instance of epoch=%d regains its footprint on cell %q: %w", old.Epoch, cellName, ErrOvercommitted)
+	}
 	if IsStarted(old) {
 		if IsStarted(task) && getInstanceStorage(task.Spec) > getInstanceStorage(old.Spec) && s.cells.Get(cellName).GetVacancy().Storage < 0 {
 			return fmt.Errorf("cell %q lacks the storage for unpacked_bytes=%d: %w", cellName, task.Spec.UnpackedBytes, ErrOvercommitted)

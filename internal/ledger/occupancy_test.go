@@ -55,3 +55,29 @@ func TestApplyChecksFootprintsUnlessTheTransactionPredatesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestEvictedInstanceRegainsItsFootprintOnlyByItsEnd(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit     func(*pb.Task)
+		expected error
+	}{
+		"ends":     {func(task *pb.Task) { task.HasJobEnded = true }, nil},
+		"stays":    {func(*pb.Task) {}, ErrOvercommitted},
+		"restarts": {func(task *pb.Task) { task.Epoch++ }, ErrOvercommitted},
+	} {
+		f := newFixture(t)
+		evictionErr := f.commit(func() {
+			task := f.editJob()
+			task.Reservation, task.Move, task.PendingStop = nil, nil, &pb.Decision{}
+		})
+		err := f.commit(func() {
+			f.transaction.ChecksOccupancy = true
+			task := f.editJob()
+			task.PendingStop = nil
+			test.edit(task)
+		})
+		if evictionErr != nil || !errors.Is(err, test.expected) {
+			t.Errorf("%s: errors = %v and %v, expected nil and %v", name, evictionErr, err, test.expected)
+		}
+	}
+}

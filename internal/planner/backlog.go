@@ -282,7 +282,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.retryWaiter(now, w)
 			continue
 		default:
-			if cause := p.findExpiryCause(now, task, w.owner); task.PendingStop != nil || !p.requestStop(now, task, cause) {
+			if cause := p.findExpiryCause(now, task, w.owner); task.PendingStop != nil || !p.requestSuspension(now, task, cause) {
 				p.rejectExpired(now, task, cause)
 			}
 		}

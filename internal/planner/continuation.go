@@ -40,7 +40,11 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	lifecycle.ReplaceProfile(now, task, nil)
 	lifecycle.TrimOverrun(task, task.WorkDone)
 	mustFence := task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task))
-	if endsInstance := mustFence || now >= lifecycle.ComputeExpiry(task); !endsInstance || !p.requestStop(now, task, cause) {
+	requestAnswer := p.requestSuspension
+	if mustFence {
+		requestAnswer = p.requestStop
+	}
+	if !requestAnswer(now, task, cause) {
 		p.decideStoppedTask(now, task, cause, mustFence)
 	}
 	_ = p.committer.CommitTasks(now, task)

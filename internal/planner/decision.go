@@ -120,9 +120,14 @@ func (p *Planner) DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.
 	if reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
 		p.trimExtension(task)
 	}
+	cause := lifecycle.Cause{Reason: reason}
+	if reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED && len(task.EvictorIds) == 0 && p.findEvictionTime(now, task) != Never {
+		// Before version 3 of the directory, the decision's cause is the only record of a scheduled eviction.
+		cause = lifecycle.GetCause(task)
+	}
 	if lifecycle.GetReservationEnd(task) > now || now < lifecycle.ComputeExpiry(task) {
-		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: reason})
+		lifecycle.DecideTask(now, task, cause)
 	} else {
-		p.rejectExpired(now, task, lifecycle.Cause{Reason: reason})
+		p.rejectExpired(now, task, cause)
 	}
 }

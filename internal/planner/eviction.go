@@ -141,16 +141,15 @@ func (c *cellPlan) findVacancyEnd(candidate *preemptionCandidate) int64 {
 // reviseEvictedCandidate returns the next revision of an evicted candidate.
 func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, reason umbrav1.ReasonCode) *ledgerpb.Task {
 	task := lifecycle.CopyTask(candidate.task)
-	if candidate.isEvictionScheduled {
-		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
-		c.planner.addEvictor(task, c.incomingID)
-	} else {
-		lifecycle.ReleaseCell(c.now, task)
-		task.StorageCells = nil
-	}
 	// What the incoming task leaves of the resource was less than the candidate's part of it.
 	requested := c.getOccupation(candidate).Load.Get(candidate.eviction.Resource)
 	blockingCause, _ := lifecycle.ToCause(timeline.Shortfall{Resource: candidate.eviction.Resource, Requested: requested, Available: requested - candidate.eviction.GetDeficit()})
+	if !candidate.isEvictionScheduled {
+		c.planner.evictTask(c.now, task, blockingCause.WithReason(reason))
+		return task
+	}
+	lifecycle.ReplaceProfile(c.now, task, candidate.profile)
+	c.planner.addEvictor(task, c.incomingID)
 	c.planner.deferOrStop(c.now, task, blockingCause.WithReason(reason))
 	return task
 }
@@ -276,10 +275,9 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 	for old := range cell.StartedTasks {
 		isNeeded := missing.Memory > 0 && old.Spec.MemoryBytes > 0 || missing.Storage > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
 		hasYielded := hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
-		if isNeeded && hasYielded && old.Cell == cell.Name && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
+		if isNeeded && hasYielded && !ledger.IsEvicted(old) && old.Cell == cell.Name && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
 			victim := lifecycle.CopyTask(old)
-			lifecycle.ReleaseCell(now, victim)
-			lifecycle.DeferOrReject(now, victim, lifecycle.GetCause(old))
+			p.evictTask(now, victim, lifecycle.GetCause(old))
 			victims, missing = append(victims, victim), missing.Minus(ledger.GetInstanceFootprint(old.Spec))
 		}
 	}

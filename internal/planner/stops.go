@@ -9,13 +9,17 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// A fence or a rejection discards the result of a program whose JobEndReport is still in transit. So a program that
-// lacks power is stopped in two transactions. The first takes its reservation, which is all that a limit or a quota needs.
-// The second follows the cell's answer: a JobEndReport keeps the instance, and a StopReport ends it.
+// A fence or a rejection discards the result of a program whose JobEndReport is still in transit. So a program is stopped in two
+// transactions. The first takes its reservation, and its footprint if it is to be fenced, which is all that a limit or another task needs.
+// The second follows the cell's answer: a JobEndReport keeps the instance, and a StopReport commits the decision.
 // Without an answer, the task restarts as soon as its cell is unreachable and another can take it. It is rejected at
 // RejectionMargin before its deadline, unless it is still accepted and its cell is connected.
 
-// requestStop begins that stop in task, a new record. It returns false, and changes nothing, if the caller must decide at once.
+// maxReportDelay is the milliseconds within which a connected cell reports the end of a job. A longer delay makes it unreachable.
+const maxReportDelay = 3_000
+
+// requestStop begins, in task, a new record, a stop that evicts and fences the instance.
+// It returns false, and changes nothing, if the caller must decide at once.
 func (p *Planner) requestStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
 	if !ledger.IsStarted(task) || task.Spec.Exec == nil || task.HasJobEnded || !p.committer.HasVersion3() || !p.state.Cell(task.Cell).Record.Agent.GetConfirmsStops() {
 		return false
@@ -29,9 +33,29 @@ func (p *Planner) requestStop(now int64, task *ledgerpb.Task, cause lifecycle.Ca
 	return true
 }
 
+// requestSuspension is requestStop for an instance without a reservation that stays on its cell. It needs the cell's
+// answer only if it is rejected now, or if a deferral would end in a rejection within maxReportDelay.
+func (p *Planner) requestSuspension(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
+	isDeferralShort := ledger.IsAccepting(task.Decision.Outcome) && now+maxReportDelay >= task.Spec.Deadline-lifecycle.RejectionMargin
+	if len(task.Reservation) > 0 || now < lifecycle.ComputeExpiry(task) && !isDeferralShort || !p.requestStop(now, task, cause) {
+		return false
+	}
+	task.PendingStop.Cell = task.Cell
+	return true
+}
+
 // deferOrStop is lifecycle.DeferOrReject, but rejects an instance only through a stop.
 func (p *Planner) deferOrStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
-	if len(task.Reservation) > 0 || now < lifecycle.ComputeExpiry(task) || !p.requestStop(now, task, cause) {
+	if task.PendingStop == nil && !p.requestSuspension(now, task, cause) {
+		lifecycle.DeferOrReject(now, task, cause)
+	}
+}
+
+// evictTask takes the reservation and the footprint from task, a new record. An instance is fenced, through a stop if possible.
+func (p *Planner) evictTask(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
+	task.StorageCells = nil
+	if !p.requestStop(now, task, cause) {
+		lifecycle.ReleaseCell(now, task)
 		lifecycle.DeferOrReject(now, task, cause)
 	}
 }
@@ -44,7 +68,7 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 	}
 	task := lifecycle.CopyTask(old)
 	task.PendingStop = nil
-	p.decideStoppedTask(now, task, getStopCause(old), task.Spec.ForbidSuspension)
+	p.decideStoppedTask(now, task, getStopCause(old), ledger.IsEvicted(old))
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 

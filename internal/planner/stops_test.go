@@ -73,6 +73,11 @@ var stopCases = map[string]struct {
 		d.advance(41 * second)
 	}, pb.Status_STATUS_REJECTED},
 	"preemption for power": {hour, true, func(d *dataPlane, _ uint64) { d.submitCritical("other", 175e4, 0) }, pb.Status_STATUS_PENDING},
+	"eviction for memory":  {hour, false, func(d *dataPlane, _ uint64) { d.submitCritical("other", 1e5, 3<<58) }, pb.Status_STATUS_PENDING},
+	"eviction near the deadline": {5 * second, false, func(d *dataPlane, _ uint64) {
+		d.advance(10 * second)
+		d.submitCritical("other", 1e5, 3<<58)
+	}, pb.Status_STATUS_REJECTED},
 	"preemption for quota": {hour, true, func(d *dataPlane, id uint64) {
 		tenant := d.state.Task(id).Tenant
 		d.execute(&pb.Command{Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{Tenant: tenant, RunningPower: 1e5}}}, pb.Refusal_REFUSAL_NONE)
@@ -232,15 +237,50 @@ func TestPendingStopEndsWithItsInstance(t *testing.T) {
 	}
 }
 
-func TestEvictionThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
-	d := newConfirmingDataPlane(t)
-	id := d.submitStoppableProgram(hour, false)
+func TestDeferralShortlyBeforeItsRejectionAwaitsTheCell(t *testing.T) {
+	// preemptLate takes the power of a program with 1 s of work left, 4 s before its deadline.
+	preemptLate := func(t *testing.T) (*dataPlane, uint64) {
+		d := newConfirmingDataPlane(t)
+		id := d.submitStoppableProgram(3*second, false)
+		d.advance(49 * second)
+		d.submitCritical("other", 175e4, 0)
+		return d, id
+	}
+	t.Run("the job has ended", func(t *testing.T) {
+		d, id := preemptLate(t)
+		if d.advance(2 * second); !ledger.IsStarted(d.state.Task(id)) {
+			t.Fatalf("task = %v, expected its instance until the cell answers", d.state.Task(id))
+		}
+		if d.reportJobEnd(id); !d.state.Task(id).HasJobEnded {
+			t.Errorf("task = %v, expected it to await its result", d.state.Task(id))
+		}
+	})
+	t.Run("the job is suspended, and the power returns", func(t *testing.T) {
+		d, id := preemptLate(t)
+		if d.reportStop(id); d.state.Task(id).Decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
+			t.Fatalf("task = %v, expected a deferral", d.state.Task(id))
+		}
+		d.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: "other", RequestId: "critical"}}}, pb.Refusal_REFUSAL_NONE)
+		if d.advance(second / 2); d.state.Task(id).Epoch != 1 || len(d.state.Task(id).Reservation) == 0 {
+			t.Errorf("task = %v, expected its first instance to continue", d.state.Task(id))
+		}
+	})
+}
 
-	d.submitCritical("other", 1e5, 3<<58)
+func TestJobThatEndsOnASilentPlatformKeepsItsResultAfterACut(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(10*second, false)
+	d.silencePlatform("p0")
+	cutAllPower(d, id)
+	d.advance(58 * second)
+
+	clear(d.silent)
+	report := &pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}}}
+	result := d.planner.Execute(d.now, &pb.Command{Kind: &pb.Command_Report{Report: report}})
 
 	var err error
-	if task := d.state.Task(id); task.Epoch != 1 {
-		err = fmt.Errorf("epoch = %d, expected 1 until the cell has answered", task.Epoch)
+	if !d.state.Task(id).GetHasJobEnded() {
+		err = fmt.Errorf("refusal = %v, expected the job's end to be recorded", result.Refusal)
 	}
-	require.ExpectedFailure(t, "eviction-overtakes-job-end", err)
+	require.ExpectedFailure(t, "unanswered-stop-discards-result", err)
 }

@@ -56,13 +56,21 @@ func (c *Cell) reportEnd(j *job) {
 
 // confirmStop answers Task.PendingStop, unless the job has ended. The record grants
 // no power, and the first answer waits until the driver has seen an exit that preceded the suspension.
+// It also ends an evicted instance, since another task has its footprint whether or not the answer arrives.
 func (c *Cell) confirmStop(j *job) {
 	if !c.isOwner(j) || j.task.PendingStop == nil || j.hasEnded {
 		j.stopReportAt = 0
 		return
 	}
 	j.stopReportAt = cmp.Or(j.stopReportAt, c.now+firstProgressDelay)
-	if c.isSynchronized && c.isDue(j, j.stopReportAt) {
+	if !c.isDue(j, j.stopReportAt) {
+		return
+	}
+	if ledger.IsEvicted(j.task) && j.phase != phaseAbsent {
+		c.removeInstance(j)
+		c.advanceAbsentJob(j)
+	}
+	if c.isSynchronized {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Stop{Stop: &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}}})
 		j.stopReportAt = c.now + progressInterval
 		j.wakeBy(j.stopReportAt)

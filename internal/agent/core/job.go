@@ -222,6 +222,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 		c.stopInstance(j)
 	case j.task == nil:
 		j.isObsolete = true
+	case ledger.IsEvicted(j.task):
 	case c.isOwner(j):
 		restored := ledger.GetResumePoint(j.task)
 		j.instance = instance{
@@ -247,7 +248,8 @@ func (c *Cell) advanceAbsentJob(j *job) {
 func (c *Cell) stopInstance(j *job) {
 	o := c.findObject(j.id)
 	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
-	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0
+	// Those of an evicted instance are named with its fence.
+	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0 || o != nil && ledger.IsEvicted(j.task)
 	if j.hasUnsavedLogs && c.isReconciling() {
 		// A restored ledger may not know the instance, and learns of it from the inventory.
 		o, isNamed = c.getObject(j.id), true

@@ -122,7 +122,7 @@ func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {
 func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 	h := newHarness(t)
 	task, object := h.startLimitedProgram()
-	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	task.Reservation, task.PendingStop = nil, &pb.Decision{Cell: self}
 	h.put(task)
 	h.expectPower(0)
 	if reports := takeReports(h, (*pb.Report).GetStop); len(reports) > 0 {
@@ -140,4 +140,36 @@ func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 	if h.elapse(5 * second); len(takeReports(h, (*pb.Report).GetStop)) > 0 || len(takeReports(h, (*pb.Report).GetJobEnd)) == 0 {
 		t.Error("expected reports of the job's end, and none of a stop")
 	}
+}
+
+func TestEvictedInstanceIsStoppedWithoutASession(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startLimitedProgram()
+	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	h.put(task)
+	h.expectNoOperation(core.OperationStop)
+	h.disconnect()
+
+	h.elapse(second / 2)
+
+	if stop := h.complete(core.OperationStop, core.Result{}); !stop.KeepsLogs {
+		t.Error("KeepsLogs = false, expected the logs to await the fence")
+	}
+	h.elapse(5 * second)
+	h.connect(task, object)
+	h.expectNoOperation(core.OperationStart)
+	takeReport(h, (*pb.Report).GetStop)
+}
+
+func TestEvictedInstanceWhoseJobHasEndedDeliversItsResult(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startLimitedProgram()
+	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	h.put(task)
+
+	h.notifyEnd()
+
+	h.elapse(2 * second)
+	h.expectNoOperation(core.OperationStop)
+	h.expectSuccess()
 }

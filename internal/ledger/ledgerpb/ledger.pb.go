@@ -1498,8 +1498,8 @@ type Task struct {
 	Ownership *Ownership `protobuf:"bytes,121,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	// The tasks to whose reserved windows the instance has yielded its footprint. Empty before version 3 of the directory.
 	EvictorIds []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
-	// The instance has lost its reservation, and is fenced or rejected once a StopReport confirms that its job has not ended.
-	// Only the reason and its quantities are set. Nil before version 3 of the directory.
+	// The instance has lost its reservation, and gets its next decision once a StopReport confirms that its job has not ended.
+	// Only the reason and its quantities are set, and the cell unless the instance is evicted. Nil before version 3 of the directory.
 	PendingStop   *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

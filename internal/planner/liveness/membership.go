@@ -89,8 +89,8 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 		})
 		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
-			// Another task may have taken the memory that a job has released at its end.
-			hasReleasedMemory := task.HasJobEnded && task.Spec.MemoryBytes > 0
+			// Another task may have taken the memory that a job has released at its end or its eviction.
+			hasReleasedMemory := ledger.IsEvicted(task) || task.HasJobEnded && task.Spec.MemoryBytes > 0
 			if !hasReleasedMemory && canRunJob(registration.Agent, task.Spec) {
 				lifecycle.FenceInstance(now, task)
 			} else {
