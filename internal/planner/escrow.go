@@ -127,30 +127,42 @@ const maxMeasuredWaiters = 1024
 
 // ListQuotaWaiters returns the first tasks that wait for the tenant's quota, except those that alone exceed its total.
 // An overrunning job has no priority.
-func (p *Planner) ListQuotaWaiters(name string) (uses []*ledgerpb.QuotaUse) {
+func (p *Planner) ListQuotaWaiters(name string) []*ledgerpb.QuotaUse {
 	owner := p.getTenant(name)
+	return p.listQuotaWaiters(owner, p.findFirstClaimant(p.getTime(), owner))
+}
+
+// listQuotaWaiters is ListQuotaWaiters, in which claimant, which may be nil, has a placement.
+func (p *Planner) listQuotaWaiters(owner *tenant, claimant *waiter) (uses []*ledgerpb.QuotaUse) {
 	for _, id := range p.listBlockedOverruns(owner) {
-		task := p.state.Task(id)
-		uses = append(uses, &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: Never, HasStarted: true})
+		uses = append(uses, p.describeQuotaWaiter(p.state.Task(id), 0, false))
 	}
 	if owner.demoted == nil {
 		return uses
 	}
 	for entry, count := owner.demoted.list.first, 0; entry != nil && count < maxMeasuredWaiters; entry, count = entry.next, count+1 {
 		if w := entry.waiter; w.tier == tierOverQuota && !w.isAboveQuota {
-			task := p.state.Task(w.id)
-			uses = append(uses, &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: task.Spec.Duration,
-				Priority: task.Spec.Priority, Rank: w.rank, HasStarted: mayOvertakeQuotaWaiters(task), Slack: lifecycle.ComputeExpiry(task) - p.getTime()})
+			uses = append(uses, p.describeQuotaWaiter(p.state.Task(w.id), w.rank, w == claimant))
 		}
 	}
 	return uses
 }
 
-// ListQuotaHolders returns at most maxBackfillCount of the tenant's tasks that hold quota and are not critical.
+func (p *Planner) describeQuotaWaiter(task *ledgerpb.Task, rank int64, hasPlacement bool) *ledgerpb.QuotaUse {
+	use := &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: Never, HasStarted: true}
+	if !ledger.IsOverrunning(task) {
+		use.Duration, use.Priority, use.Rank, use.HasStarted = task.Spec.Duration, task.Spec.Priority, rank, mayOvertakeQuotaWaiters(task)
+		use.Slack, use.HasPlacement = lifecycle.ComputeExpiry(task)-p.getTime(), hasPlacement
+	}
+	return use
+}
+
+// ListQuotaHolders returns at most maxBackfillCount of the tenant's tasks that can yield their quota, in the order in which they do.
 func (p *Planner) ListQuotaHolders(now int64, name string) (uses []*ledgerpb.QuotaUse) {
 	if holders := p.getTenant(name).quotaHolders; holders != nil {
 		holders.Scan(func(holder quotaHolder) bool {
-			uses = append(uses, &ledgerpb.QuotaUse{Power: holder.power, Work: toMicrojoules(holder.work), Duration: holder.end - now, YieldsFirst: holder.yieldsFirst()})
+			uses = append(uses, &ledgerpb.QuotaUse{Power: holder.power, Work: toMicrojoules(holder.work), Duration: holder.end - now,
+				YieldOrder: int32(holder.order), IsOverrunning: holder.isOverrunning()})
 			return len(uses) < maxBackfillCount
 		})
 	}
@@ -162,7 +174,7 @@ func (p *Planner) ListQuotaHolders(now int64, name string) (uses []*ledgerpb.Quo
 func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 	owner := p.getTenant(name)
 	var power, work int64
-	for _, use := range p.ListQuotaWaiters(name) {
+	for _, use := range p.listQuotaWaiters(owner, nil) {
 		power, work = power+use.Power, work+use.Work/1000
 	}
 	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}

@@ -196,7 +196,7 @@ func (t *tenant) findStart(query *planQuery, limit int64) int64 {
 	if w != nil && w.isSelected && w.tier.isDemoted() {
 		ahead = t.demoted.selected.SumBefore(w.tenantEntry.position)
 	} else if t.demoted != nil {
-		ahead = t.demoted.selected.SumThrough(getTenantRank(query.spec, query.rank))
+		ahead = t.demoted.selected.SumThrough(getTenantRank(query.spec.Priority, query.rank))
 	}
 	limit = max(1, limit/request.Power) * request.Power
 	meanDuration := (ahead.Work + request.Work) / (ahead.Power + request.Power)

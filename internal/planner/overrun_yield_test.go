@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -72,11 +70,7 @@ func TestOverrunningJobThatForbidsSuspensionYieldsQuota(t *testing.T) {
 
 	s.advanceEndless("job", minute)
 
-	var err error
-	if status := s.tasks["waiter"].Status; status != pb.Status_STATUS_SUCCEEDED {
-		err = fmt.Errorf("status of the waiter = %v, expected STATUS_SUCCEEDED", status)
-	}
-	require.ExpectedFailure(t, "unsuspendable-overrun-keeps-quota", err)
+	s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
 }
 
 func TestSuspendedOverrunAsksOtherShardsForQuota(t *testing.T) {

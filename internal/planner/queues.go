@@ -149,8 +149,8 @@ func computeUrgencyRank(task *ledgerpb.Task) int64 {
 const priorityRankStep = 1 << 56
 
 // getTenantRank returns the key of a task with rank among its tenant's demoted waiters, which are in order of priority.
-func getTenantRank(spec *ledgerpb.Spec, rank int64) int64 {
-	return rank + priorityRankStep*int64(umbrav1.Priority_PRIORITY_CRITICAL-spec.Priority)
+func getTenantRank(priority umbrav1.Priority, rank int64) int64 {
+	return rank + priorityRankStep*int64(umbrav1.Priority_PRIORITY_CRITICAL-priority)
 }
 
 // setTier moves the waiter of task to the queues of another tier or row.
@@ -159,13 +159,13 @@ func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier, isSelecte
 		return
 	}
 	p.fleet.dequeueWaiter(w)
-	p.tenants.countWaiter(w, task.Spec, -1)
+	p.tenants.countWaiter(w, task, -1)
 	if target == tierOverQuota && w.tier != target {
 		w.shareWaitEnd = p.getTime() + shareTimeout
 	}
 	w.tier, w.isSelected, w.isAboveQuota = target, isSelected, false
 	p.fleet.enqueueWaiter(w, task.Spec)
-	p.tenants.countWaiter(w, task.Spec, 1)
+	p.tenants.countWaiter(w, task, 1)
 	p.updateAboveQuota(w, task)
 }
 
@@ -174,22 +174,23 @@ func (p *Planner) updateAboveQuota(w *waiter, task *ledgerpb.Task) {
 	if w.tier != tierOverQuota {
 		return
 	}
-	w.countOverQuota(task.Spec, -1)
+	w.countOverQuota(task, -1)
 	_, w.isAboveQuota = p.checkQuotaSize(task)
-	w.countOverQuota(task.Spec, 1)
+	w.countOverQuota(task, 1)
 }
 
 // countOverQuota adds sign to the tenant's overQuotaCounts, if the waiter belongs in them.
-func (w *waiter) countOverQuota(spec *ledgerpb.Spec, sign int) {
+func (w *waiter) countOverQuota(task *ledgerpb.Task, sign int) {
 	if w.tier == tierOverQuota && !w.isAboveQuota {
-		w.owner.overQuotaCounts[spec.Priority] += sign
+		w.owner.overQuotaCounts[getQuotaPriority(task)] += sign
 	}
 }
 
 // beginPromotion keeps the freed quota from lower priorities until the waiter's retry, which is due.
-func (w *waiter) beginPromotion(spec *ledgerpb.Spec) {
-	w.promotedPriority = spec.Priority
-	w.owner.promotedCounts[spec.Priority]++
+func (w *waiter) beginPromotion(task *ledgerpb.Task) {
+	if w.promotedPriority = getQuotaPriority(task); w.promotedPriority != overrunPriority {
+		w.owner.promotedCounts[w.promotedPriority]++
+	}
 }
 
 func (t *tenantIndex) endPromotion(w *waiter) {
@@ -254,20 +255,20 @@ func (f *fleet) dequeueWaiter(w *waiter) {
 }
 
 // countWaiter observes that the waiter enters or leaves its tier, as sign is 1 or -1.
-func (t *tenantIndex) countWaiter(w *waiter, spec *ledgerpb.Spec, sign int) {
+func (t *tenantIndex) countWaiter(w *waiter, task *ledgerpb.Task, sign int) {
 	owner := w.owner
 	switch {
 	case w.tier == tierStandard || w.tier == tierBatch:
 		queued := &owner.queued[w.tier/tierBatch]
-		*queued = queued.Plus(getShareLoad(spec).Times(int64(sign)))
+		*queued = queued.Plus(getShareLoad(task.Spec).Times(int64(sign)))
 	case !w.tier.isDemoted():
 		return
 	case sign > 0:
-		owner.addDemotedWaiter(w, spec)
+		owner.addDemotedWaiter(w, getQuotaPriority(task))
 	default:
 		owner.removeDemotedWaiter(w)
 	}
-	w.countOverQuota(spec, sign)
+	w.countOverQuota(task, sign)
 	if sign < 0 && (w.tier == tierOverQuota || !w.tier.isDemoted()) {
 		// Others may have waited only for this one.
 		t.markUnderShare(owner)
@@ -281,11 +282,11 @@ type demotedWaiters struct {
 	selected fluid.Queue
 }
 
-func (t *tenant) addDemotedWaiter(w *waiter, spec *ledgerpb.Spec) {
+func (t *tenant) addDemotedWaiter(w *waiter, priority umbrav1.Priority) {
 	if t.demoted == nil {
 		t.demoted = &demotedWaiters{}
 	}
-	key := getTenantRank(spec, w.rank)
+	key := getTenantRank(priority, w.rank)
 	t.demoted.list.insert(&w.tenantEntry.listEntry, w, key)
 	if w.isSelected {
 		w.tenantEntry.position = t.demoted.selected.Add(key, w.request)
@@ -389,13 +390,16 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 			if w.isAboveQuota {
 				// The quota has been lowered, and the retry rejects the task.
 				p.setRetry(w, now)
+			} else if w.tier == tierOverQuota && owner.hasOverrunningHolder() {
+				// The retry may take the quota of that job.
+				p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay))
 			}
 			backfill.skipWaiter(w, task)
 			continue
 		}
 		if w.tier == tierOverQuota {
 			p.setRetry(w, now)
-			w.beginPromotion(task.Spec)
+			w.beginPromotion(task)
 		}
 		if ledger.IsStarted(task) {
 			// Its retry tries its own cell before any other may pull it.

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -11,6 +12,7 @@ import (
 
 // A critical task takes quota from its tenant's tasks on other shards through the servers. Its shard lists
 // it as a claim, and the servers lower the others' shares with Command.reclaim_to before they raise its own.
+// Any other task takes that of overrunning jobs in the same way, if its shard lists it with QuotaUse.has_placement.
 
 // maxCriticalClaims bounds the placements that ListCriticalClaims tries.
 const maxCriticalClaims = 32
@@ -23,7 +25,7 @@ const (
 	shareRaiseDelay = 250
 )
 
-// computeShareWaitEnd returns until when a critical task that exceeds limits takes no quota on this shard, because others may have unused quota.
+// computeShareWaitEnd returns until when a task that exceeds limits takes no quota on this shard, because others may have unused quota.
 func (p *Planner) computeShareWaitEnd(now int64, task *ledgerpb.Task, limits quota) int64 {
 	total := p.getTotalQuota(task.Tenant)
 	if p.state.Policy().ShardCount <= 1 || limits.runningPower >= total.RunningPower && limits.reservedWork >= total.ReservedWork {
@@ -38,7 +40,7 @@ func (p *Planner) computeShareWaitEnd(now int64, task *ledgerpb.Task, limits quo
 
 func toMicrojoules(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
 
-// MeasureReclaimableQuota returns the power and the work that one reclaimQuota can take from the tenant's tasks.
+// MeasureReclaimableQuota returns the power and the work that one Command.reclaim_to can take from the tenant's tasks.
 func (p *Planner) MeasureReclaimableQuota(name string) *ledgerpb.Quota {
 	var power, work, holderCount int64
 	if holders := p.getTenant(name).quotaHolders; holders != nil {
@@ -50,27 +52,37 @@ func (p *Planner) MeasureReclaimableQuota(name string) *ledgerpb.Quota {
 	return &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work)}
 }
 
-// listCriticalQuotaWaiters returns the first critical tasks of owner that wait for quota, and may take it from other tasks.
-func (p *Planner) listCriticalQuotaWaiters(now int64, owner *tenant) (waiters []*waiter) {
-	if owner.overQuotaCounts[umbrav1.Priority_PRIORITY_CRITICAL] == 0 {
+// listClaimants returns the first tasks of owner that wait for quota, have at least minPriority, and may take it from other tasks.
+func (p *Planner) listClaimants(now int64, owner *tenant, minPriority umbrav1.Priority) (waiters []*waiter) {
+	if slices.Max(owner.overQuotaCounts[minPriority:]) == 0 {
 		return nil
 	}
 	for entry, count := owner.demoted.list.first, 0; entry != nil && count < maxMeasuredWaiters && len(waiters) < maxCriticalClaims; entry, count = entry.next, count+1 {
 		task := p.state.Task(entry.waiter.id)
-		if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		if getQuotaPriority(task) < minPriority {
 			break
 		}
-		if entry.waiter.tier == tierOverQuota && !entry.waiter.isAboveQuota && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !ledger.IsOverrunning(task) {
+		if entry.waiter.tier == tierOverQuota && !entry.waiter.isAboveQuota && mayTakeQuota(now, task, owner) {
 			waiters = append(waiters, entry.waiter)
 		}
 	}
 	return waiters
 }
 
+// findFirstClaimant returns the first of listClaimants that lacks only the quota, or nil.
+func (p *Planner) findFirstClaimant(now int64, owner *tenant) *waiter {
+	for _, w := range p.listClaimants(now, owner, umbrav1.Priority_PRIORITY_BATCH) {
+		if p.lacksOnlyQuota(now, lifecycle.CopyTask(p.state.Task(w.id)), owner) {
+			return w
+		}
+	}
+	return nil
+}
+
 // ListCriticalClaims returns the power and the work of the tenant's first critical tasks that wait for quota, and have a placement otherwise.
 func (p *Planner) ListCriticalClaims(now int64, name string) (claims []*ledgerpb.Quota) {
 	now, owner := max(now, p.state.Time()), p.getTenant(name)
-	for _, w := range p.listCriticalQuotaWaiters(now, owner) {
+	for _, w := range p.listClaimants(now, owner, umbrav1.Priority_PRIORITY_CRITICAL) {
 		if task := p.state.Task(w.id); p.lacksOnlyQuota(now, lifecycle.CopyTask(task), owner) {
 			claims = append(claims, &ledgerpb.Quota{RunningPower: task.Spec.Power, ReservedWork: toMicrojoules(computeQuotaWork(task))})
 		}
@@ -89,7 +101,7 @@ func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) 
 	return p.nominateTask(now, task, owner).cell != nil
 }
 
-// changeQuota runs a command with set_quota. Critical tasks then try at once, since a larger share may let them take the rest on this shard.
+// changeQuota runs a command with set_quota. Tasks that may take quota then try at once, since a larger share may let them take the rest on this shard.
 func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Result {
 	share := command.GetSetQuota()
 	result := p.setQuota(now, share, command.ReadSequence)
@@ -97,20 +109,27 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 		return result
 	}
 	if command.ReclaimTo != nil {
-		p.reclaimQuota(now, share.Tenant, command.ReclaimTo, command.ReclaimSlack)
+		victims, cause := p.selectQuotaVictims(share.Tenant, command.ReclaimTo, command.ReclaimsOnlyOverruns)
+		p.takeQuota(now, victims, command.ReclaimSlack, cause)
 	}
 	if command.SaveTo != nil {
-		victims, cause := p.selectQuotaVictims(share.Tenant, command.SaveTo)
+		victims, cause := p.selectQuotaVictims(share.Tenant, command.SaveTo, command.ReclaimsOnlyOverruns)
 		p.startQuotaSaves(now, p.planQuotaYield(now, victims, command.ReclaimSlack, cause))
 	}
-	for _, w := range p.listCriticalQuotaWaiters(now, p.getTenant(share.Tenant)) {
-		if command.ReclaimTo != nil {
+	owner, minPriority := p.getTenant(share.Tenant), umbrav1.Priority_PRIORITY_CRITICAL
+	if owner.hasOverrunningHolder() {
+		minPriority = umbrav1.Priority_PRIORITY_BATCH
+	}
+	for _, w := range p.listClaimants(now, owner, minPriority) {
+		if command.AwaitsOtherShards {
+			w.shareWaitEnd = now + shareTimeout
+		} else if command.ReclaimTo != nil {
 			// The unused quota of all shards is too little.
 			w.shareWaitEnd = min(w.shareWaitEnd, now+shareRaiseDelay)
 		}
 		p.setRetry(w, now)
 	}
-	for _, id := range p.listBlockedOverruns(p.getTenant(share.Tenant)) {
+	for _, id := range p.listBlockedOverruns(owner) {
 		if w := p.backlog.waiters[id]; w != nil {
 			p.setRetry(w, now)
 		}
@@ -118,14 +137,8 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 	return result
 }
 
-// reclaimQuota takes the reservations of the tenant's tasks that are not critical, until it is within the power and the work of limits.
-func (p *Planner) reclaimQuota(now int64, name string, limits *ledgerpb.Quota, slack int64) {
-	victims, cause := p.selectQuotaVictims(name, limits)
-	p.takeQuota(now, victims, slack, cause)
-}
-
 // selectQuotaVictims returns the tasks without which the tenant is within the power and the work of limits.
-func (p *Planner) selectQuotaVictims(name string, limits *ledgerpb.Quota) (victims []*ledgerpb.Task, cause lifecycle.Cause) {
+func (p *Planner) selectQuotaVictims(name string, limits *ledgerpb.Quota, selectsOnlyOverruns bool) (victims []*ledgerpb.Task, cause lifecycle.Cause) {
 	owner := p.getTenant(name)
 	if owner.quotaHolders == nil {
 		return nil, cause
@@ -134,6 +147,8 @@ func (p *Planner) selectQuotaVictims(name string, limits *ledgerpb.Quota) (victi
 	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
 		const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 		switch {
+		case selectsOnlyOverruns && !holder.isOverrunning():
+			return false
 		case total.RunningPower > 0 && power > limits.RunningPower:
 			cause = lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, limits.RunningPower)
 		case total.ReservedWork > 0 && work > limits.ReservedWork/1000:

@@ -14,6 +14,7 @@ import (
 
 // A tenant's quota goes to its tasks by priority. A task gets none while one of a higher
 // priority waits for it, and a critical task takes it from the tenant's other tasks.
+// An overrunning job is below every priority, and any task takes its quota.
 
 // maxQuotaVictims bounds the size of a transaction that takes quota.
 const maxQuotaVictims = ledger.MaxTasksPerCell
@@ -21,7 +22,7 @@ const maxQuotaVictims = ledger.MaxTasksPerCell
 // quotaHolder is what the choice of a victim compares of a task that holds quota.
 type quotaHolder struct {
 	id uint64
-	// order is lower for a better victim: one that is already saving its state, then a lower priority, then no instance, then one that may be suspended.
+	// order is the result of computeYieldOrder.
 	order                       int
 	startedAt, end, power, work int64
 }
@@ -31,27 +32,52 @@ func (a quotaHolder) precedes(b quotaHolder) bool {
 	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.startedAt, a.startedAt), cmp.Compare(b.id, a.id)) < 0
 }
 
-// yieldsFirst reports whether the holder is a batch task that has no instance or may be suspended.
-func (a quotaHolder) yieldsFirst() bool {
-	const batchOrder = 3 * int(umbrav1.Priority_PRIORITY_BATCH)
-	return a.order == batchOrder || a.order == batchOrder+1
+// overrunPriority is the priority of an overrunning job in its tenant's quota.
+const overrunPriority = umbrav1.Priority_PRIORITY_UNSPECIFIED
+
+// getQuotaPriority returns the priority with which the task waits for its tenant's quota, and holds it.
+func getQuotaPriority(task *ledgerpb.Task) umbrav1.Priority {
+	if ledger.IsOverrunning(task) {
+		return overrunPriority
+	}
+	return task.Spec.Priority
+}
+
+// yieldOrdersPerPriority is the number of results of computeYieldOrder for one priority.
+const yieldOrdersPerPriority = 4
+
+// computeYieldOrder returns a positive number that is lower for a better victim: an overrunning job, then one that
+// is already saving its state, then a lower priority, then no instance, then one that may be suspended.
+func computeYieldOrder(task *ledgerpb.Task) int {
+	priority, offset := getQuotaPriority(task), 3
+	switch {
+	case task.Move != nil:
+		priority, offset = min(priority, umbrav1.Priority_PRIORITY_BATCH), 1
+	case !ledger.IsStarted(task):
+		offset = 2
+	case task.Spec.ForbidSuspension:
+		offset = 4
+	}
+	return yieldOrdersPerPriority*int(priority) + offset
+}
+
+func (a quotaHolder) isOverrunning() bool { return a.order <= yieldOrdersPerPriority }
+
+// hasOverrunningHolder reports whether an overrunning job is among the tenant's quotaHolders.
+func (t *tenant) hasOverrunningHolder() bool {
+	if t.quotaHolders == nil {
+		return false
+	}
+	first, isFound := t.quotaHolders.Min()
+	return isFound && first.isOverrunning()
 }
 
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
+	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
 		return
 	}
-	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}
-	if ledger.IsStarted(task) {
-		item.order++
-	}
-	if ledger.IsStarted(task) && task.Spec.ForbidSuspension {
-		item.order++
-	}
-	if task.Move != nil {
-		item.order = 0
-	}
+	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
 	} else {
@@ -84,13 +110,13 @@ func (p *Planner) indexQuotaHolders() {
 
 // hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
 func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
-	higher := task.Spec.Priority + 1
+	higher := getQuotaPriority(task) + 1
 	return slices.Max(t.overQuotaCounts[higher:])+slices.Max(t.promotedCounts[higher:]) > 0 && !mayOvertakeQuotaWaiters(task)
 }
 
-// mayOvertakeQuotaWaiters holds for a task that has started, and so has work to lose, unless it was stopped to free its quota.
+// mayOvertakeQuotaWaiters holds for a task that has started, and so has work to lose, unless it was stopped in an overrun or to free its quota.
 func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
-	return ledger.IsStarted(task) || task.StartedAt != 0 && task.Decision.GetReason() != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
+	return ledger.IsStarted(task) || task.StartedAt != 0 && !ledger.IsOverrunning(task) && task.Decision.GetReason() != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 }
 
 // getHeldLimits returns the tenant's share, raised to what it holds within its total. No other shard gets that part before it is free.
@@ -101,17 +127,33 @@ func (p *Planner) getHeldLimits(owner *tenant) quota {
 	return limits
 }
 
+// mayTakeQuota reports whether the task may start now, and take quota from others: from any
+// of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
+func mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
+	// A stop can discard the work of an overrun. Two such jobs would otherwise stop each other in turn until their deadlines.
+	mayHaveLostOverrun := task.Spec.MayOverrun && task.Spec.ForbidSuspension && task.StartedAt != 0 && !mayOvertakeQuotaWaiters(task)
+	return !ledger.IsOverrunning(task) && !mayHaveLostOverrun && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
+}
+
 // planQuotaPreemption returns how the tenant's other tasks yield their quota to task.
-// The plan is empty if task is not critical, may not start yet, or would still exceed the quota.
+// The plan is empty if task may not take quota, or would still exceed it.
 func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *tenant) quotaYield {
-	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !lifecycle.IsImmediate(now, task.Spec.EarliestStart) {
+	isCritical := task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
+	if owner.quotaHolders == nil || !isCritical && !owner.hasOverrunningHolder() || !mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
-	limits, usage := p.getHeldLimits(owner), *owner
+	// What the shard holds beyond its share is withheld for a waiter of another shard, which only a critical task overtakes.
+	limits, usage := owner.limits, *owner
+	if isCritical {
+		limits = p.getHeldLimits(owner)
+	}
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := limits.findExcess(task, &usage)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
+		if !isCritical && !candidate.isOverrunning() {
+			return false
+		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		usage.reserved.Power -= candidate.power
 		usage.reservedWork -= candidate.work
@@ -135,7 +177,7 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 // claimQuota reports whether a started task can have its quota, and returns the next revisions of the tasks that yield it.
 func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
 	owner := p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemptNone || ledger.IsOverrunning(task) {
+	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemptNone {
 		return nil, !isBlocked
 	}
 	victims := p.planQuotaPreemption(now, task, owner).victims
@@ -153,6 +195,7 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 		requested = 1000 * computeQuotaWork(task)
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
+	lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, now))
 	if task.Spec.ForbidSuspension && p.requestStop(now, task, blockingCause) {
 		return task
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 // A job that may not be suspended is fenced when it yields its quota. If it can save its state,
-// a move without a target does that first, and the critical task waits for as long as its slack allows.
+// a move without a target does that first, and the other task waits for as long as its slack allows.
 
-// minUnsavedTime is the least run time, in milliseconds, that is worth a save. It keeps a job that has just restarted from delaying the critical task again.
+// minUnsavedTime is the least run time, in milliseconds, that is worth a save. It keeps a job that has just restarted from delaying the other task again.
 const minUnsavedTime = 1_000
 
-// minQuotaWaitSlack is the slack, in milliseconds, at which a critical task stops waiting and takes its quota.
+// minQuotaWaitSlack is the slack, in milliseconds, at which a task stops waiting and takes its quota.
 const minQuotaWaitSlack = 2*minRetryDelay + minShortenedSaveTime
 
 func isSavingForQuota(task *ledgerpb.Task) bool {
@@ -75,10 +75,13 @@ func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, bl
 
 // awaitQuotaYield begins the wait of plan, if it has one, and has the task, which is a waiter, try again soon.
 func (p *Planner) awaitQuotaYield(now int64, task *ledgerpb.Task, plan quotaYield) {
-	if plan.waitEnd == 0 {
-		return
-	}
-	p.startQuotaSaves(now, plan)
 	w := p.backlog.waiters[task.Id]
-	p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay, plan.waitEnd))
+	switch slack := lifecycle.ComputeExpiry(task) - now; {
+	case plan.waitEnd != 0:
+		p.startQuotaSaves(now, plan)
+		p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay, plan.waitEnd))
+	case w.tier == tierOverQuota && slack > minQuotaWaitSlack && w.owner.hasOverrunningHolder():
+		// The task is in no queue, so only a retry finds a cell that has become free. That should leave time for a save.
+		p.setRetry(w, min(w.retry.getKey(), now+slack/2))
+	}
 }

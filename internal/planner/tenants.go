@@ -74,7 +74,7 @@ type tenant struct {
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
 	promotedCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
-	// quotaHolders has the tasks from which a critical one can take quota. It is nil without a hard quota.
+	// quotaHolders has the tasks from which another can take quota. It is nil without a hard quota.
 	quotaHolders *btree.BTreeG[quotaHolder]
 }
 
@@ -141,7 +141,7 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
-	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || owner.reservedWork < work {
+	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || owner.reservedWork < work || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
 		index.markUnderShare(owner)
 	}
 	if task != nil {

@@ -150,6 +150,10 @@ type Command struct {
 	ReclaimSlack int64 `protobuf:"varint,121,opt,name=reclaim_slack,json=reclaimSlack,proto3" json:"reclaim_slack,omitempty"`
 	// Like reclaim_to, but it only begins the saves, and takes no quota.
 	SaveTo *Quota `protobuf:"bytes,122,opt,name=save_to,json=saveTo,proto3" json:"save_to,omitempty"`
+	// Limits reclaim_to and save_to to overrunning jobs.
+	ReclaimsOnlyOverruns bool `protobuf:"varint,123,opt,name=reclaims_only_overruns,json=reclaimsOnlyOverruns,proto3" json:"reclaims_only_overruns,omitempty"`
+	// With set_quota, tasks of other shards are yielding, so the waiters of this one take no quota here before the next command.
+	AwaitsOtherShards bool `protobuf:"varint,124,opt,name=awaits_other_shards,json=awaitsOtherShards,proto3" json:"awaits_other_shards,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -249,6 +253,20 @@ func (x *Command) GetSaveTo() *Quota {
 		return x.SaveTo
 	}
 	return nil
+}
+
+func (x *Command) GetReclaimsOnlyOverruns() bool {
+	if x != nil {
+		return x.ReclaimsOnlyOverruns
+	}
+	return false
+}
+
+func (x *Command) GetAwaitsOtherShards() bool {
+	if x != nil {
+		return x.AwaitsOtherShards
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1704,8 +1722,12 @@ type QuotaUse struct {
 	HasStarted bool `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
 	// The milliseconds until a waiter expires.
 	Slack int64 `protobuf:"varint,7,opt,name=slack,proto3" json:"slack,omitempty"`
-	// The holder is a batch task that frees its quota at once, without waiting for a save.
-	YieldsFirst   bool `protobuf:"varint,8,opt,name=yields_first,json=yieldsFirst,proto3" json:"yields_first,omitempty"`
+	// Holders yield in ascending order of this. It is at least 1, except from an earlier release.
+	YieldOrder int32 `protobuf:"varint,9,opt,name=yield_order,json=yieldOrder,proto3" json:"yield_order,omitempty"`
+	// The holder is an overrunning job, which yields to any other task.
+	IsOverrunning bool `protobuf:"varint,10,opt,name=is_overrunning,json=isOverrunning,proto3" json:"is_overrunning,omitempty"`
+	// The waiter is the first of its shard that lacks only the quota.
+	HasPlacement  bool `protobuf:"varint,11,opt,name=has_placement,json=hasPlacement,proto3" json:"has_placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,9 +1811,23 @@ func (x *QuotaUse) GetSlack() int64 {
 	return 0
 }
 
-func (x *QuotaUse) GetYieldsFirst() bool {
+func (x *QuotaUse) GetYieldOrder() int32 {
 	if x != nil {
-		return x.YieldsFirst
+		return x.YieldOrder
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetIsOverrunning() bool {
+	if x != nil {
+		return x.IsOverrunning
+	}
+	return false
+}
+
+func (x *QuotaUse) GetHasPlacement() bool {
+	if x != nil {
+		return x.HasPlacement
 	}
 	return false
 }
@@ -1888,7 +1924,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xe7\v\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xcd\f\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1896,7 +1932,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x12#\n" +
 	"\rreclaim_slack\x18y \x01(\x03R\freclaimSlack\x12,\n" +
-	"\asave_to\x18z \x01(\v2\x13.umbra.ledger.QuotaR\x06saveTo\x125\n" +
+	"\asave_to\x18z \x01(\v2\x13.umbra.ledger.QuotaR\x06saveTo\x124\n" +
+	"\x16reclaims_only_overruns\x18{ \x01(\bR\x14reclaimsOnlyOverruns\x12.\n" +
+	"\x13awaits_other_shards\x18| \x01(\bR\x11awaitsOtherShards\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -2007,7 +2045,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xee\x01\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xbe\x02\n" +
 	"\bQuotaUse\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +
@@ -2016,8 +2054,12 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x04rank\x18\x05 \x01(\x03R\x04rank\x12\x1f\n" +
 	"\vhas_started\x18\x06 \x01(\bR\n" +
 	"hasStarted\x12\x14\n" +
-	"\x05slack\x18\a \x01(\x03R\x05slack\x12!\n" +
-	"\fyields_first\x18\b \x01(\bR\vyieldsFirst\"\xe9\x01\n" +
+	"\x05slack\x18\a \x01(\x03R\x05slack\x12\x1f\n" +
+	"\vyield_order\x18\t \x01(\x05R\n" +
+	"yieldOrder\x12%\n" +
+	"\x0eis_overrunning\x18\n" +
+	" \x01(\bR\risOverrunning\x12#\n" +
+	"\rhas_placement\x18\v \x01(\bR\fhasPlacementJ\x04\b\b\x10\t\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

@@ -59,6 +59,30 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AwaitsOtherShards {
+		i--
+		if m.AwaitsOtherShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.ReclaimsOnlyOverruns {
+		i--
+		if m.ReclaimsOnlyOverruns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.SaveTo != nil {
 		size, err := m.SaveTo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1684,15 +1708,30 @@ func (m *QuotaUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.YieldsFirst {
+	if m.HasPlacement {
 		i--
-		if m.YieldsFirst {
+		if m.HasPlacement {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x58
+	}
+	if m.IsOverrunning {
+		i--
+		if m.IsOverrunning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.YieldOrder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YieldOrder))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Slack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slack))
@@ -1854,6 +1893,12 @@ func (m *Command) SizeVT() (n int) {
 	if m.SaveTo != nil {
 		l = m.SaveTo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReclaimsOnlyOverruns {
+		n += 3
+	}
+	if m.AwaitsOtherShards {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2581,7 +2626,13 @@ func (m *QuotaUse) SizeVT() (n int) {
 	if m.Slack != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slack))
 	}
-	if m.YieldsFirst {
+	if m.YieldOrder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.YieldOrder))
+	}
+	if m.IsOverrunning {
+		n += 2
+	}
+	if m.HasPlacement {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3653,6 +3704,46 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimsOnlyOverruns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReclaimsOnlyOverruns = bool(v != 0)
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOtherShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOtherShards = bool(v != 0)
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FenceCell", wireType)
@@ -6147,9 +6238,28 @@ func (m *QuotaUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
+		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YieldsFirst", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldOrder", wireType)
+			}
+			m.YieldOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YieldOrder |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverrunning", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6166,7 +6276,27 @@ func (m *QuotaUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.YieldsFirst = bool(v != 0)
+			m.IsOverrunning = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPlacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPlacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,8 @@ func listClaimedDimensions(quota *ledgerpb.Quota) [2]*int64 {
 }
 
 // grantCriticalClaims returns a copy of accounts that holds each claim that fits in total beside what cannot be reclaimed. It lowers
-// the held amounts to total, first by the holders that yield first and then on the shards with a claim, and reports for each shard whether its tasks must yield.
+// the held amounts to total, by the order of the holders and then first on the shards with a claim, and reports for each shard whether its tasks must yield.
+// Without a critical claim, it grants that of findOverrunClaim.
 func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account, mustYield []bool) {
 	originals := accounts
 	accounts = slices.Clone(accounts)
@@ -33,28 +35,39 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 	exceedsTotal := func(claim *ledgerpb.Quota, index int) bool {
 		return *limits[index] != 0 && *listClaimedDimensions(claim)[index] > *limits[index]-(held[index]-reclaimable[index])
 	}
-	var claimants, others []int
+	grantClaim := func(account *Account, claim *ledgerpb.Quota) {
+		account.hasGrant = true
+		isClaim := func(use *ledgerpb.QuotaUse) bool {
+			return use.Priority != 0 && use.Power == claim.RunningPower && use.Work == claim.ReservedWork
+		}
+		if index := slices.IndexFunc(account.waiters, isClaim); index >= 0 {
+			account.claimSlack = min(account.claimSlack, account.waiters[index].Slack)
+			account.waiters = slices.Delete(slices.Clone(account.waiters), index, index+1)
+		}
+		AddAmounts(account.Held, claim)
+		for index, amount := range listClaimedDimensions(claim) {
+			waiting := listClaimedDimensions(account.waiting)[index]
+			held[index], *waiting = min(held[index]+*amount, maxAmount), max(0, *waiting-*amount)
+		}
+	}
 	for shard := range accounts {
-		account := &accounts[shard]
-		account.claimSlack = maxAmount
-		for _, claim := range account.criticalClaims {
-			if exceedsTotal(claim, 0) || exceedsTotal(claim, 1) {
-				continue
-			}
-			account.hasGrant = true
-			isClaim := func(use *ledgerpb.QuotaUse) bool {
-				return use.Priority != 0 && use.Power == claim.RunningPower && use.Work == claim.ReservedWork
-			}
-			if index := slices.IndexFunc(account.waiters, isClaim); index >= 0 {
-				account.claimSlack = min(account.claimSlack, account.waiters[index].Slack)
-				account.waiters = slices.Delete(slices.Clone(account.waiters), index, index+1)
-			}
-			AddAmounts(account.Held, claim)
-			for index, amount := range listClaimedDimensions(claim) {
-				waiting := listClaimedDimensions(account.waiting)[index]
-				held[index], *waiting = min(held[index]+*amount, maxAmount), max(0, *waiting-*amount)
+		accounts[shard].claimSlack = maxAmount
+		for _, claim := range accounts[shard].criticalClaims {
+			if !exceedsTotal(claim, 0) && !exceedsTotal(claim, 1) {
+				grantClaim(&accounts[shard], claim)
 			}
 		}
+	}
+	if !slices.ContainsFunc(accounts, func(account Account) bool { return account.hasGrant }) {
+		if waiter := findOverrunClaim(total, accounts); waiter != nil {
+			grantClaim(&accounts[waiter.shard], &ledgerpb.Quota{RunningPower: waiter.Power, ReservedWork: waiter.Work})
+			for shard := range accounts {
+				accounts[shard].reclaimsOnlyOverruns = true
+			}
+		}
+	}
+	var claimants, others []int
+	for shard, account := range accounts {
 		if account.hasGrant {
 			claimants = append(claimants, shard)
 		} else {
@@ -66,25 +79,21 @@ func grantCriticalClaims(total *ledgerpb.Quota, accounts []Account) (_ []Account
 		return accounts, mustYield
 	}
 	excesses := make([][2]int64, len(accounts))
-	for _, isFirstPass := range []bool{true, false} {
-		for _, shard := range slices.Concat(claimants, others) {
-			firstYield := sumFirstYield(accounts[shard].holders)
-			for index, limit := range limits {
-				available := *listClaimedDimensions(accounts[shard].reclaimable)[index]
-				if firstAmount := min(available, *listClaimedDimensions(firstYield)[index]); isFirstPass {
-					available = firstAmount
-				} else {
-					available -= firstAmount
-				}
-				if excess := min(held[index]-*limit, available); *limit != 0 && excess > 0 {
-					*listClaimedDimensions(accounts[shard].Held)[index] -= excess
-					excesses[shard][index] += excess
-					held[index], mustYield[shard] = held[index]-excess, true
-				}
+	for _, holder := range sortHolders(accounts, slices.Concat(claimants, others)) {
+		for index, available := range [...]int64{holder.Power, holder.Work} {
+			shard := holder.shard
+			available = min(available, *listClaimedDimensions(accounts[shard].reclaimable)[index]-excesses[shard][index])
+			if excess := min(held[index]-*limits[index], available); *limits[index] != 0 && excess > 0 {
+				*listClaimedDimensions(accounts[shard].Held)[index] -= excess
+				excesses[shard][index] += excess
+				held[index], mustYield[shard] = held[index]-excess, true
 			}
 		}
 	}
-	if len(claimants) == 1 && slices.ContainsFunc(others, func(shard int) bool { return mustYield[shard] }) {
+	for _, claimant := range claimants {
+		accounts[claimant].awaitsOtherShards = slices.Contains(mustYield[:claimant], true) || slices.Contains(mustYield[claimant+1:], true)
+	}
+	if len(claimants) == 1 && accounts[claimants[0]].awaitsOtherShards {
 		// Tasks yield whole, so the other shards may free enough to spare those of this one.
 		claimant := claimants[0]
 		mustYield[claimant] = false
@@ -111,18 +120,59 @@ func computeYieldSurplus(holders []*ledgerpb.QuotaUse, excess [2]int64) [2]int64
 	return [2]int64{max(0, -excess[0]), max(0, -excess[1])}
 }
 
-// sumFirstYield returns the quota of the holders up to the last that yields first. A shard takes its victims in the order of holders.
-func sumFirstYield(holders []*ledgerpb.QuotaUse) *ledgerpb.Quota {
-	sum, isIncluded := &ledgerpb.Quota{}, false
-	for _, holder := range slices.Backward(holders) {
-		if isIncluded = isIncluded || holder.YieldsFirst; isIncluded {
-			AddAmounts(sum, &ledgerpb.Quota{RunningPower: holder.Power, ReservedWork: holder.Work})
+// sortHolders returns the holders of accounts in the order in which they yield, which among equals is that of shards.
+// Last come entries without a limit for what each shard has not listed, or has listed without an order.
+func sortHolders(accounts []Account, shards []int) (holders []shardUse) {
+	for _, shard := range shards {
+		for _, holder := range accounts[shard].holders {
+			if holder.YieldOrder > 0 {
+				holders = append(holders, shardUse{holder, shard})
+			}
+		}
+		holders = append(holders, shardUse{&ledgerpb.QuotaUse{Power: maxAmount, Work: maxAmount, YieldOrder: math.MaxInt32}, shard})
+	}
+	slices.SortStableFunc(holders, func(a, b shardUse) int { return cmp.Compare(a.YieldOrder, b.YieldOrder) })
+	return holders
+}
+
+// findOverrunClaim returns the first waiter of the highest priority that has a placement, and fits in total only without
+// overrunning jobs. It is nil if there is none, or if the first waiter fits beside them.
+func findOverrunClaim(total *ledgerpb.Quota, accounts []Account) *shardUse {
+	queue, spare := sortWaiters(accounts), computeSpareQuota(total, accounts)
+	if len(queue) == 0 || spare.fitsUse(queue[0].QuotaUse) {
+		return nil
+	}
+	available := spare
+	for _, account := range accounts {
+		for _, holder := range account.holders {
+			if holder.IsOverrunning {
+				available = spareQuota{min(available[0]+holder.Power, maxAmount), min(available[1]+holder.Work, maxAmount)}
+			}
 		}
 	}
-	return sum
+	for _, waiter := range queue {
+		if waiter.Priority == queue[0].Priority && waiter.HasPlacement && !spare.fitsUse(waiter.QuotaUse) && available.fitsUse(waiter.QuotaUse) {
+			return &waiter
+		}
+	}
+	return nil
 }
 
 // computeReclaimSlack returns the least slack that a claim of granted, a result of grantCriticalClaims, has at the next round.
 func computeReclaimSlack(granted []Account) int64 {
 	return slices.MinFunc(granted, func(a, b Account) int { return cmp.Compare(a.claimSlack, b.claimSlack) }).claimSlack - RoundInterval.Milliseconds()
+}
+
+// addClaim adds to command what the results of grantCriticalClaims ask of shard, and reports whether that is anything.
+func addClaim(command *ledgerpb.Command, granted []Account, mustYield []bool, shard int) bool {
+	account := granted[shard]
+	if !mustYield[shard] && !account.awaitsOtherShards {
+		return false
+	}
+	if mustYield[shard] {
+		command.ReclaimTo = account.Held
+	}
+	command.SaveTo, command.ReclaimSlack = account.saveTo, computeReclaimSlack(granted)
+	command.ReclaimsOnlyOverruns, command.AwaitsOtherShards = account.reclaimsOnlyOverruns, account.awaitsOtherShards
+	return true
 }

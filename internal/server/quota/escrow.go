@@ -4,7 +4,7 @@
 // shares sum to the total, which a setting of shard 0 holds. The leader of shard
 // 0 moves unused share to the shards where tasks wait. It lowers shares first,
 // reads again what each shard holds, and only then raises the others, so a
-// failure between the steps leaves quota unused, never exceeded. Only for a critical task does it also move share that tasks hold.
+// failure between the steps leaves quota unused, never exceeded. It also moves share that tasks hold for a critical task, and that of overrunning jobs for any.
 //
 // The default quota is divided evenly, without a record. A tenant that an even
 // share holds back gets an empty total, and so shares of its own, until it is idle.
@@ -76,6 +76,8 @@ type Account struct {
 	withheld *ledgerpb.Quota
 	// saveTo is Command.save_to for a shard whose jobs will yield after those of other shards, or nil.
 	saveTo *ledgerpb.Quota
+	// These are the fields of Command.
+	reclaimsOnlyOverruns, awaitsOtherShards bool
 	// claimSlack is the least slack of the granted claims, in milliseconds.
 	claimSlack int64
 	// sequence is the shard's at the read.
@@ -146,6 +148,8 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 		return false, err
 	}
 	isDefault = true
+	// yielding holds, by index, the accounts of the first step whose overrunning jobs have yielded.
+	yielding := map[int]Account{}
 	for _, isRaising := range []bool{false, true} {
 		boundSettings, err := e.readBoundSettings(ctx, tenant, shardCount)
 		if err != nil {
@@ -158,6 +162,10 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 		}
 		if shardCount == 1 {
 			return false, e.setShare(ctx, 0, accounts[0], own)
+		}
+		for index, earlier := range yielding {
+			// A job that has lost its work is no longer overrunning, and would get the quota back by its priority.
+			accounts[index].waiters, accounts[index].waiting, accounts[index].criticalClaims = earlier.waiters, earlier.waiting, earlier.criticalClaims
 		}
 		total := planner.AddQuotaDefaults(own, policy)
 		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
@@ -179,20 +187,17 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			return false, err
 		}
 		granted, mustYield := grantCriticalClaims(total, accounts)
+		for index, account := range accounts {
+			if mustYield[index] && granted[index].reclaimsOnlyOverruns {
+				yielding[index] = account
+			}
+		}
 		if err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
 			shares[index].Weight, shares[index].Total = own.Weight, own
-			reclaimsQuota := mustYield[index] && !isRaising
-			startsSaves := granted[index].saveTo != nil && !isRaising
-			if proto.Equal(shares[index], stored[index]) && !reclaimsQuota && !startsSaves {
-				return nil
-			}
 			command := newShareCommand(accounts[index].sequence, shares[index])
-			if reclaimsQuota {
-				command.ReclaimTo, command.ReclaimSlack = granted[index].Held, computeReclaimSlack(granted)
-			}
-			if startsSaves {
-				command.SaveTo, command.ReclaimSlack = granted[index].saveTo, computeReclaimSlack(granted)
+			if hasClaim := !isRaising && addClaim(command, granted, mustYield, int(index)); !hasClaim && proto.Equal(shares[index], stored[index]) {
+				return nil
 			}
 			_, err := e.Shards.Execute(ctx, shards[index], command)
 			return err

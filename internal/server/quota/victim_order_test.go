@@ -29,7 +29,7 @@ func TestClaimTakesARemoteBatchJobBeforeALocalStandardJob(t *testing.T) {
 }
 
 func TestClaimTakesARemoteBatchJobThatMustSaveBeforeALocalStandardJob(t *testing.T) {
-	require.ExpectedFailure(t, "quota-victims-prefer-own-shard", checkRemoteBatchJobYields(t, true))
+	require.NoError(t, checkRemoteBatchJobYields(t, true))
 }
 
 func TestClaimantYieldsOnlyAfterTheOtherShards(t *testing.T) {
@@ -61,4 +61,49 @@ func TestClaimantSavesAtOnceIfTheOtherShardsFreeTooLittle(t *testing.T) {
 			t.Errorf("claim of %d mW: saveTo = %v, expected a limit of 50 W: %t", claimPower, saveTo, isSaveExpected)
 		}
 	}
+}
+
+func TestClaimWaitsForTheSaveOfARemoteBatchJob(t *testing.T) {
+	c := newTestCluster(t, 2, 800)
+	c.submitTask(0, "standard", 400, umbrav1.Priority_PRIORITY_STANDARD)
+	c.submitTask(1, "batch", 400, umbrav1.Priority_PRIORITY_BATCH, forbidSuspension)
+	c.advanceTime(10 * second)
+	c.submitTask(0, "critical", 400, umbrav1.Priority_PRIORITY_CRITICAL)
+
+	c.advanceTime(20 * second)
+	c.expectTask(1, "batch", "saving 1")
+	c.expectTask(0, "critical", "waiting 0")
+	c.completeSave(1, "batch")
+	c.advanceTime(second)
+
+	c.expectTask(0, "critical", "running 1")
+	c.expectTask(0, "standard", "running 1")
+}
+
+func TestClaimWithLittleSlackStopsOnlyTheRemoteBatchJob(t *testing.T) {
+	for slack := int64(4 * second); slack <= 6*second; slack += 100 {
+		c := newTestCluster(t, 2, 800)
+		c.submitTask(0, "standard", 400, umbrav1.Priority_PRIORITY_STANDARD)
+		c.submitTask(1, "batch", 400, umbrav1.Priority_PRIORITY_BATCH, forbidSuspension)
+		c.advanceTime(10 * second)
+		c.submitTask(0, "critical", 400, umbrav1.Priority_PRIORITY_CRITICAL, func(spec *ledgerpb.Spec) { spec.Deadline = c.now + spec.Duration + slack })
+
+		c.advanceTime(slack)
+
+		c.expectTask(0, "critical", "running 1")
+		c.expectTask(0, "standard", "running 1")
+	}
+}
+
+func TestClaimTakesARemoteJobThatMayBeSuspendedBeforeALocalOneThatMayNot(t *testing.T) {
+	c := newTestCluster(t, 2, 800)
+	c.submitTask(0, "local", 400, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension)
+	c.submitTask(1, "remote", 400, umbrav1.Priority_PRIORITY_STANDARD)
+	c.advanceTime(10 * second)
+	c.submitTask(0, "critical", 400, umbrav1.Priority_PRIORITY_CRITICAL)
+
+	c.advanceTime(second)
+
+	c.expectTask(0, "critical", "running 1")
+	c.expectTask(0, "local", "running 1")
 }

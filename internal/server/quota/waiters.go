@@ -7,7 +7,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-type shardWaiter struct {
+// shardUse is a waiter or a holder, with the index of its account.
+type shardUse struct {
 	*ledgerpb.QuotaUse
 	shard int
 }
@@ -19,22 +20,36 @@ func (s spareQuota) fitsUse(use *ledgerpb.QuotaUse) bool {
 	return use.Power <= s[0] && use.Work <= s[1]
 }
 
+// computeSpareQuota returns what the held amounts of accounts leave of total.
+func computeSpareQuota(total *ledgerpb.Quota, accounts []Account) spareQuota {
+	spare := spareQuota{cmp.Or(total.RunningPower, maxAmount), cmp.Or(total.ReservedWork, maxAmount)}
+	for _, account := range accounts {
+		spare = spareQuota{max(-maxAmount, spare[0]-min(account.Held.RunningPower, maxAmount)), max(-maxAmount, spare[1]-min(account.Held.ReservedWork, maxAmount))}
+	}
+	return spare
+}
+
+// sortWaiters returns the listed waiters of accounts as one queue.
+func sortWaiters(accounts []Account) (queue []shardUse) {
+	for shard, account := range accounts {
+		for _, waiter := range account.waiters {
+			queue = append(queue, shardUse{waiter, shard})
+		}
+	}
+	slices.SortStableFunc(queue, func(a, b shardUse) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Rank, b.Rank))
+	})
+	return queue
+}
+
 // grantWaiters serves the listed waiters of all shards as one queue, by the rules of a single shard. It adds those that
 // may start to the held amounts of accounts, a result of grantCriticalClaims, and leaves only the first that does not fit as waiting.
 func grantWaiters(total *ledgerpb.Quota, accounts []Account) {
-	var queue []shardWaiter
-	spare := spareQuota{cmp.Or(total.RunningPower, maxAmount), cmp.Or(total.ReservedWork, maxAmount)}
-	for shard, account := range accounts {
-		spare = spareQuota{max(-maxAmount, spare[0]-min(account.Held.RunningPower, maxAmount)), max(-maxAmount, spare[1]-min(account.Held.ReservedWork, maxAmount))}
-		for _, waiter := range account.waiters {
-			queue = append(queue, shardWaiter{waiter, shard})
-			account.waiting.RunningPower, account.waiting.ReservedWork = 0, 0
-		}
+	queue, spare := sortWaiters(accounts), computeSpareQuota(total, accounts)
+	for _, waiter := range queue {
+		accounts[waiter.shard].waiting.RunningPower, accounts[waiter.shard].waiting.ReservedWork = 0, 0
 	}
-	slices.SortStableFunc(queue, func(a, b shardWaiter) int {
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Rank, b.Rank))
-	})
-	var first *shardWaiter
+	var first *shardUse
 	var firstWait int64
 	for _, waiter := range queue {
 		account := &accounts[waiter.shard]

@@ -1,0 +1,177 @@
+package quota
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+const (
+	testTenant, testCell = "tenant", "p0-c0"
+	watt                 = 1_000
+	second, hour         = 1_000, 3_600_000
+)
+
+// testCluster is a shardclient.Transport to planners in virtual time, each with three cells of 2 kW. Jobs run on testCell, and never exit.
+type testCluster struct {
+	t *testing.T
+	// mutex guards the other fields during a round.
+	mutex    sync.Mutex
+	now      int64
+	states   []*ledger.State
+	planners []*planner.Planner
+	// escrow is the one whose rounds advanceTime runs.
+	escrow *Escrow
+}
+
+// newTestCluster returns a cluster in which the tenant has a quota of totalWatts.
+func newTestCluster(t *testing.T, shardCount int, totalWatts int64) *testCluster {
+	c := &testCluster{t: t, now: 1_800_000_000_000}
+	telemetry := &ledgerpb.Telemetry{Sequence: 1, ValidUntil: c.now + 24*hour, PowerLimit: 2000 * watt, HeatLimit: 2000 * watt}
+	for shard := range shardCount {
+		c.states = append(c.states, ledger.NewState())
+		c.planners = append(c.planners, planner.New(c.states[shard]))
+		c.planners[shard].BecomeLeader(c.now)
+		for _, platform := range []string{"p0", "p1", "p2"} {
+			agent := &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, ProtocolVersion: ledger.AgentProtocol}
+			c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{Cell: platform + "-c0", Platform: platform, Agent: agent}}})
+			publication := &ledgerpb.Publication{Cell: platform + "-c0", Platform: platform, Telemetry: telemetry}
+			c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}}}})
+		}
+		c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{ShardCount: uint32(shardCount)}}})
+	}
+	c.escrow = c.newEscrow()
+	require.NoError(t, c.escrow.ChangeQuota(t.Context(), nil, testTenant, func(*ledgerpb.Quota) (*ledgerpb.Quota, error) {
+		return &ledgerpb.Quota{Tenant: testTenant, RunningPower: totalWatts * watt}, nil
+	}))
+	return c
+}
+
+// newEscrow returns the escrow of a server that leads every shard.
+func (c *testCluster) newEscrow() *Escrow {
+	view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{FormatVersion: 3}}, ShardCount: uint32(len(c.states))}
+	return &Escrow{Shards: shardclient.Client{Transport: c}, LoadView: func() *directory.View { return view }, Logger: slog.New(slog.DiscardHandler),
+		IsLeader: func() bool { return true }, IsAvailable: func(uint32) bool { return true }}
+}
+
+func (c *testCluster) ExecuteBatch(_ context.Context, shard uint32, commands []*ledgerpb.Command) (results []*ledgerpb.Result, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, command := range commands {
+		results = append(results, c.planners[shard].Execute(c.now, command))
+		c.runTicks(int(shard))
+	}
+	return results, nil
+}
+
+func (c *testCluster) Query(_ context.Context, shard uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state, leader := c.states[shard], c.planners[shard]
+	result := &shardpb.QueryResult{Sequence: state.Sequence(), Policy: state.Policy()}
+	if share := state.Quota(testTenant); share != nil {
+		result.Quotas = []*ledgerpb.Quota{share}
+	}
+	switch kind := query.Kind.(type) {
+	case *shardpb.Query_Settings:
+		result.Settings = slices.DeleteFunc(slices.Collect(state.Settings("")), func(setting *ledgerpb.Setting) bool { return !strings.HasPrefix(setting.Key, kind.Settings) })
+	case *shardpb.Query_QuotaLimitedTenants:
+		result.QuotaLimitedTenants = leader.ListQuotaLimitedTenants()
+	case *shardpb.Query_Account:
+		result.Held, result.Waiting = leader.MeasureTenant(testTenant)
+		result.Reclaimable, result.CriticalClaims = leader.MeasureReclaimableQuota(testTenant), leader.ListCriticalClaims(c.now, testTenant)
+		result.QuotaWaiters, result.QuotaHolders = leader.ListQuotaWaiters(testTenant), leader.ListQuotaHolders(c.now, testTenant)
+	}
+	return result, nil
+}
+
+func (c *testCluster) runTicks(shard int) {
+	leader := c.planners[shard]
+	for leader.NextWakeTime() <= c.now {
+		leader.Tick(c.now)
+	}
+	if errs := leader.TakeErrors(); len(errs) > 0 {
+		c.t.Errorf("shard %d refused transactions: %v", shard, errs)
+	}
+}
+
+func (c *testCluster) executeCommand(shard int, command *ledgerpb.Command) {
+	c.t.Helper()
+	_, err := shardclient.Client{Transport: c}.Execute(c.t.Context(), uint32(shard), command)
+	require.NoError(c.t, err)
+}
+
+// advanceTime lets duration pass, with a round of the escrow at each second.
+func (c *testCluster) advanceTime(duration int64) {
+	for end := c.now + duration; c.now < end; {
+		c.now += 100
+		for shard, state := range c.states {
+			for cell := range state.Cells("") {
+				c.planners[shard].RecordHeartbeat(c.now, cell.Name)
+			}
+			for _, task := range state.Tasks() {
+				if ledger.IsStarted(task) && lifecycle.ComputeRemainingWork(c.now, task) == 0 {
+					progress := &ledgerpb.ProgressReport{Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}, WorkDone: ledger.EstimateWorkDone(task, c.now), Time: c.now}
+					c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: testCell, Kind: &ledgerpb.Report_Progress{Progress: progress}}}})
+				}
+			}
+			c.runTicks(shard)
+		}
+		if c.now%second == 0 {
+			c.escrow.ReconcileShards(c.t.Context())
+		}
+	}
+}
+
+// submitTask submits a task of 10 minutes with a deadline in an hour.
+func (c *testCluster) submitTask(shard int, requestID string, powerWatts int64, priority umbrav1.Priority, specEdits ...func(*ledgerpb.Spec)) {
+	c.t.Helper()
+	spec := &ledgerpb.Spec{Power: powerWatts * watt, MinPower: powerWatts * watt, Duration: 600 * second, MaxDuration: 600 * second, Deadline: c.now + hour,
+		Priority: priority, MaxAttempts: 1, Platforms: []string{"p0"}}
+	for _, editSpec := range specEdits {
+		editSpec(spec)
+	}
+	c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{Tenant: testTenant, RequestId: requestID, Spec: spec}}})
+}
+
+// describeTask returns "saving", "running" or "waiting", and the epoch.
+func (c *testCluster) describeTask(shard int, requestID string) string {
+	task, state := c.states[shard].FindTask(testTenant, requestID), "waiting"
+	if task.GetMove() != nil {
+		state = "saving"
+	} else if len(task.GetReservation()) > 0 {
+		state = "running"
+	}
+	return fmt.Sprint(state, " ", task.GetEpoch())
+}
+
+func (c *testCluster) expectTask(shard int, requestID, expected string) {
+	c.t.Helper()
+	if actual := c.describeTask(shard, requestID); actual != expected {
+		c.t.Fatalf("task %q is %q, expected %q", requestID, actual, expected)
+	}
+}
+
+// completeSave reports the final checkpoint of a job that is saving its state.
+func (c *testCluster) completeSave(shard int, requestID string) {
+	c.t.Helper()
+	task := c.states[shard].FindTask(testTenant, requestID)
+	report := &ledgerpb.CheckpointReport{Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}, MoveAttempt: task.Move.Attempt,
+		Checkpoint: &ledgerpb.Checkpoint{Content: &ledgerpb.Content{Epoch: task.Epoch, Sequence: 1}, WorkDone: ledger.EstimateWorkDone(task, c.now)}}
+	c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: testCell, Kind: &ledgerpb.Report_Checkpoint{Checkpoint: report}}}})
+}

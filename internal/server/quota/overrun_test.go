@@ -1,0 +1,71 @@
+package quota
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// forbidSuspension makes the job a program that may not be suspended, and has 30 s to save its state.
+func forbidSuspension(spec *ledgerpb.Spec) {
+	spec.Exec, spec.CheckpointMode = &umbrav1.ExecJob{}, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	spec.ForbidSuspension, spec.StopSignal, spec.StopGracePeriod = true, "SIGTERM", 30*second
+}
+
+func allowOverrun(spec *ledgerpb.Spec) {
+	spec.Duration, spec.MaxDuration, spec.MayOverrun = 2*second, 2*second, true
+}
+
+func TestOverrunSavesForAWaiterOfAnyShard(t *testing.T) {
+	for _, waiterShard := range []int{0, 1} {
+		c := newTestCluster(t, 2, 1000)
+		c.submitTask(0, "job", 800, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension, allowOverrun)
+		c.submitTask(0, "batch", 100, umbrav1.Priority_PRIORITY_BATCH)
+		c.advanceTime(60 * second)
+		c.submitTask(waiterShard, "waiter", 800, umbrav1.Priority_PRIORITY_BATCH)
+
+		c.advanceTime(10 * second)
+		c.expectTask(0, "job", "saving 1")
+		c.completeSave(0, "job")
+		c.advanceTime(second)
+
+		c.expectTask(waiterShard, "waiter", "running 1")
+		c.advanceTime(10 * second)
+		c.expectTask(0, "job", "waiting 2")
+		c.expectTask(0, "batch", "running 1")
+	}
+}
+
+func TestOverrunThatCannotSaveDoesNotRetakeItsQuota(t *testing.T) {
+	c := newTestCluster(t, 2, 1000)
+	c.submitTask(0, "job", 800, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension, allowOverrun, func(spec *ledgerpb.Spec) { spec.StopSignal, spec.StopGracePeriod = "", 0 })
+	c.advanceTime(60 * second)
+	c.submitTask(1, "waiter", 800, umbrav1.Priority_PRIORITY_BATCH)
+
+	c.advanceTime(2 * second)
+
+	c.expectTask(1, "waiter", "running 1")
+	c.expectTask(0, "job", "waiting 2")
+}
+
+func TestOverrunKeepsItsQuotaFromARemoteWaiterThatCouldNotStart(t *testing.T) {
+	for name, blockWaiter := range map[string]func(*testCluster){
+		"no cell": func(c *testCluster) {
+			c.executeCommand(1, &ledgerpb.Command{Kind: &ledgerpb.Command_CordonCell{CordonCell: testCell}})
+		},
+		"too little quota": func(c *testCluster) { c.submitTask(0, "batch", 200, umbrav1.Priority_PRIORITY_BATCH) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 2, 1000)
+			c.submitTask(0, "job", 800, umbrav1.Priority_PRIORITY_BATCH, forbidSuspension, allowOverrun)
+			blockWaiter(c)
+			c.advanceTime(10 * second)
+			c.submitTask(1, "waiter", 900, umbrav1.Priority_PRIORITY_STANDARD)
+
+			c.advanceTime(60 * second)
+
+			c.expectTask(0, "job", "running 1")
+		})
+	}
+}
