@@ -8,6 +8,6 @@
 
 **Fix.** The job waits for promoted waiters, and lets its reservation end while its shard holds more power than its share.
 
-**Cost.** The job pauses for that search. One with `forbid_suspension` still keeps its quota, the known issue `unsuspendable-overrun-keeps-quota`. No fix was attempted: without a trial placement it would be stopped for waiters that have no cell.
+**Cost.** The job pauses for that search. One with `forbid_suspension` needed [another fix](bug-unsuspendable-overrun-keeps-quota.md).
 
 **Test.** `internal/planner/overrun_yield_test.go`.

@@ -8,6 +8,6 @@
 
 **Fix.** Batch tasks that need no save yield first, on every shard. A sole claimant's shard is told to yield only in a round in which no other must.
 
-**Cost.** One field in a query's result, without which an earlier release keeps the old order, and up to one more round. Remote batch jobs that must save do not come first: a claim waits only 3 s, and would then drop the local job as well. That is the known issue `quota-victims-prefer-own-shard`.
+**Cost.** One field in a query's result, without which an earlier release keeps the old order, and up to one more round. [A later fix](bug-quota-victims-prefer-own-shard.md) extended the order to every job.
 
 **Test.** `internal/server/quota/victim_order_test.go`.
