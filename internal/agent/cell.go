@@ -31,6 +31,8 @@ type cell struct {
 	receiveLimiter *checkpoint.Limiter
 	meter          receiveMeter
 	flowControl    flowControl
+	// measurements maps a checkpoint.MeasurementRequest to its *measurement.
+	measurements sync.Map
 	// session is set before the first update arrives, and so before any report or operation.
 	session *session
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.

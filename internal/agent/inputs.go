@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -108,33 +107,6 @@ func (w *workspace) acquireTransitStorage(ctx context.Context, task *ledgerpb.Ta
 	}
 	w.usesTransitStorage = err == nil
 	return err
-}
-
-// measurementTimeout bounds what measureArtifact adds to the last call of an upload, which the Python client awaits for 30 s.
-const measurementTimeout = 10 * time.Second
-
-// measureArtifact implements checkpoint.TransportConfig.MeasureArtifact. After a failure, each task's first instance measures the artifact.
-func (c *cell) measureArtifact(ctx context.Context, snapshot checkpoint.Snapshot, isDirectory bool) int64 {
-	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
-	defer cancel()
-	tree, err := c.store.OpenResult(ctx, snapshot.Object, snapshot.Version)
-	if err != nil {
-		return 0
-	}
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	c.agent.goroutines.Go(func() {
-		defer tree.Close()
-		writer.CloseWithError(tree.ReadFile(checkpoint.ArtifactPath, 0, func(data []byte) error {
-			_, err := writer.Write(data)
-			return err
-		}))
-	})
-	byteCount, err := inputs.MeasureContent(ctx, reader, snapshot.Result.Bytes, !isDirectory)
-	if err != nil {
-		return 0
-	}
-	return byteCount
 }
 
 // inputBudget implements inputs.Budget.

@@ -33,8 +33,6 @@ type UploadRequest struct {
 	// unlike BLAKE3 it is in every standard library.
 	Size   int64
 	SHA256 [sha256.Size]byte
-	// IsDirectory is passed to TransportConfig.MeasureArtifact.
-	IsDirectory bool
 	// Data is ignored unless Offset equals the number of staged bytes.
 	Offset int64
 	Data   []byte
@@ -48,8 +46,6 @@ type UploadResult struct {
 	// per peer of the chain.
 	Tree     Tree
 	Receipts []Receipt
-	// UnpackedBytes is then the result of TransportConfig.MeasureArtifact.
-	UnpackedBytes int64
 }
 
 // Upload stages a part on the first peer of the chain. When that completes the
@@ -64,7 +60,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 		return UploadResult{}, err
 	}
 	defer s.close()
-	upload := &pb.Upload{Size: request.Size, Digest: request.SHA256[:], Offset: request.Offset, PartSize: int64(len(request.Data)), IsDirectory: request.IsDirectory}
+	upload := &pb.Upload{Size: request.Size, Digest: request.SHA256[:], Offset: request.Offset, PartSize: int64(len(request.Data))}
 	if err := s.writeMessage(frameUpload, upload); err != nil {
 		return UploadResult{}, err
 	}
@@ -80,7 +76,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 	if err != nil {
 		return UploadResult{}, err
 	}
-	result := UploadResult{StagedBytes: reply.StagedBytes, Tree: newTree(reply.Tree), UnpackedBytes: reply.UnpackedBytes}
+	result := UploadResult{StagedBytes: reply.StagedBytes, Tree: newTree(reply.Tree)}
 	if result.Tree.Exists() {
 		result.Receipts, err = s.decodeReceipts(request.Chain, reply.Receipts)
 	}
@@ -111,9 +107,6 @@ func (t transfer) acceptUpload(s *stream, chain []Peer) error {
 		}
 		reply.Tree = &pb.TreeHeader{ManifestDigest: snapshot.Result.Digest[:], DataBytes: snapshot.Result.Bytes}
 		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{{Grant: replicaToken}}, receipts)
-		if t.config.MeasureArtifact != nil {
-			reply.UnpackedBytes = t.config.MeasureArtifact(s.ctx, snapshot, upload.IsDirectory)
-		}
 	}
 	err = s.writeMessage(frameReply, reply)
 	s.finish(nil, nil)

@@ -57,3 +57,20 @@ func TestPinOutlastsItsDeadlineUntilItIsReleased(t *testing.T) {
 		t.Errorf("object = %v after its release, expected it to expire", object)
 	}
 }
+
+func TestArtifactWithoutUnpackedSizeGetsItFromALaterCommit(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	d.uploadArtifact()
+	content := d.state.FindArtifact("tenant", "scene").Content
+	commitSize := func(content *pb.Content, unpackedBytes int64) int64 {
+		commit := &pb.CommitArtifact{Content: content, UnpackedBytes: unpackedBytes}
+		return d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE).UnpackedBytes
+	}
+
+	if actual := commitSize(&pb.Content{Sequence: 1, ResultTree: []byte("other"), ResultBytes: 5}, 40); actual != 0 {
+		t.Errorf("unpacked_bytes = %d after a commit of other content, expected 0", actual)
+	}
+	if actual := commitSize(content, 50); actual != 50 {
+		t.Errorf("unpacked_bytes = %d, expected 50", actual)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// The spec has no unpacked_bytes, like one that was submitted before version 3 of the directory.
 func TestReservedWindowHoldsTheStorageOfUnpackedInputs(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("booked", 10, minute, hour, asProgramWithState(1000), func(spec *pb.Spec) {

@@ -143,11 +143,14 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 		return nil, checker.Err()
 	}
 	record, nextOffset := object.Object, object.ReservedBytes
-	if record.Content == nil {
+	// While a cell measures the artifact, the upload stays incomplete and its client repeats the call without data.
+	if record.Content == nil && (offset < record.ReservedBytes || !s.awaitMeasurement(ctx, object).IsPending) {
 		result, err := s.uploadPart(ctx, object, offset, request.Data)
 		nextOffset = result.StagedBytes
 		if err == nil && result.Tree.Exists() {
-			record, err = s.changeArtifact(ctx, key, newCommitCommand(result), nil)
+			if measurement := s.awaitMeasurement(ctx, object); !measurement.IsPending {
+				record, err = s.changeArtifact(ctx, key, newCommitCommand(result, measurement.UnpackedBytes), nil)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -161,7 +164,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
 	request := checkpoint.UploadRequest{
 		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: peer.RelayPriority,
-		Size: object.ReservedBytes, Offset: offset, Data: data, IsDirectory: object.IsDirectory,
+		Size: object.ReservedBytes, Offset: offset, Data: data,
 	}
 	if _, err := hex.Decode(request.SHA256[:], []byte(object.Digest)); err != nil {
 		return checkpoint.UploadResult{}, err
@@ -183,10 +186,10 @@ func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset
 	return checkpoint.UploadResult{}, convertCellError(ctx, errors.Join(errs...))
 }
 
-func newCommitCommand(result checkpoint.UploadResult) *ledgerpb.ArtifactCommand {
+func newCommitCommand(result checkpoint.UploadResult, unpackedBytes int64) *ledgerpb.ArtifactCommand {
 	commit := &ledgerpb.CommitArtifact{
 		Content:       &ledgerpb.Content{Sequence: artifactSequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
-		UnpackedBytes: result.UnpackedBytes,
+		UnpackedBytes: unpackedBytes,
 	}
 	for _, receipt := range result.Receipts {
 		if receipt.Err == nil {

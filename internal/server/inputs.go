@@ -40,6 +40,7 @@ func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Ent
 			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
 		}
 	}
+	s.setUnpackedBytes(ctx, submissions, pins)
 }
 
 // listArtifactInputs yields the inputs of spec that are not the outputs of a task, which its shard keeps.
@@ -87,11 +88,9 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 
 // applyPins fills in the inputs and the submission deadline of submit, and returns the first error of its pins.
 func applyPins(submit *ledgerpb.SubmitCommand, pins map[artifactName]*artifactPin) (err error) {
-	submit.Spec.UnpackedBytes = 0 // A submission may be pinned again.
 	for input := range listArtifactInputs(submit.Spec) {
 		pin := pins[artifactName{submit.Tenant, input.Artifact}]
 		describeArtifact(input, pin.artifact)
-		submit.Spec.UnpackedBytes += getUnpackedBytes(input, pin.artifact)
 		input.Digest = pin.digest
 		err = cmp.Or(err, pin.err)
 		submit.SubmissionDeadline = min(cmp.Or(submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
@@ -105,14 +104,6 @@ func describeArtifact(input *ledgerpb.Input, artifact *ledgerpb.Object) {
 	if artifact.GetIsDirectory() && input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
 		input.Form = ledgerpb.InputForm_INPUT_FORM_DIRECTORY
 	}
-}
-
-// getUnpackedBytes returns the size that the upload of artifact has measured, or 0 if input uses it in another form.
-func getUnpackedBytes(input *ledgerpb.Input, artifact *ledgerpb.Object) int64 {
-	if isImage := input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE; isImage == artifact.GetIsDirectory() {
-		return 0
-	}
-	return artifact.GetUnpackedBytes()
 }
 
 // isMissingInput reports whether err says that an artifact does not exist or is incomplete.
@@ -150,7 +141,11 @@ func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledg
 			return err
 		}
 		describeArtifact(input, object.Object)
-		spec.UnpackedBytes += getUnpackedBytes(input, object.Object)
+		unpackedBytes, err := s.findUnpackedBytes(ctx, object.Object, input.Form)
+		if err != nil {
+			return err
+		}
+		spec.UnpackedBytes += unpackedBytes
 	}
 	return nil
 }

@@ -52,7 +52,14 @@ func TestFirstDecisionCountsTheUnpackedSizeOfAnUpload(t *testing.T) {
 		requestID, image string
 		artifacts        []string
 		isAccepted       bool
-	}{{"first", "", []string{"tree"}, true}, {"second", "", []string{"tree"}, false}, {"image", "file", nil, false}, {"as-stored", "", []string{"file"}, true}} {
+	}{
+		{"first", "", []string{"tree"}, true},
+		{"second", "", []string{"tree"}, false},
+		{"image", "file", nil, false},
+		{"as-stored", "", []string{"file"}, true},
+		// The upload has not measured this form, so the submission does, as for an artifact of an earlier release.
+		{"unmeasured", "tree", nil, false},
+	} {
 		spec := newSpec("true", test.artifacts...)
 		spec.Image, spec.StateBytes, spec.CheckpointMode = test.image, 1<<20, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
 		spec.EarliestStart, spec.Deadline = timestamppb.New(start), timestamppb.New(start.Add(90*time.Second))

@@ -102,6 +102,8 @@ const (
 	Operation_OPERATION_CHECK_IMAGE Operation = 30
 	// The dialer waits until the cell has staged the inputs of a task that moves to it. A Reply answers it.
 	Operation_OPERATION_AWAIT_STAGING Operation = 31
+	// The dialer asks what an artifact unpacks to. A Reply answers it.
+	Operation_OPERATION_MEASURE_ARTIFACT Operation = 32
 )
 
 // Enum value maps for Operation.
@@ -118,19 +120,21 @@ var (
 		20: "OPERATION_READ_INPUT",
 		30: "OPERATION_CHECK_IMAGE",
 		31: "OPERATION_AWAIT_STAGING",
+		32: "OPERATION_MEASURE_ARTIFACT",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":   0,
-		"OPERATION_PUSH":          1,
-		"OPERATION_FETCH":         2,
-		"OPERATION_JOIN":          3,
-		"OPERATION_READ_RESULT":   4,
-		"OPERATION_READ_LOGS":     5,
-		"OPERATION_UPLOAD":        6,
-		"OPERATION_READ_STATE":    7,
-		"OPERATION_READ_INPUT":    20,
-		"OPERATION_CHECK_IMAGE":   30,
-		"OPERATION_AWAIT_STAGING": 31,
+		"OPERATION_UNSPECIFIED":      0,
+		"OPERATION_PUSH":             1,
+		"OPERATION_FETCH":            2,
+		"OPERATION_JOIN":             3,
+		"OPERATION_READ_RESULT":      4,
+		"OPERATION_READ_LOGS":        5,
+		"OPERATION_UPLOAD":           6,
+		"OPERATION_READ_STATE":       7,
+		"OPERATION_READ_INPUT":       20,
+		"OPERATION_CHECK_IMAGE":      30,
+		"OPERATION_AWAIT_STAGING":    31,
+		"OPERATION_MEASURE_ARTIFACT": 32,
 	}
 )
 
@@ -600,6 +604,8 @@ type Hello struct {
 	Capability []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
 	// For a check: the manifest of a process image.
 	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`
+	// For a measurement: the artifact is unpacked as a container image, and not as a directory.
+	IsImage bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
 	// The dialer knows the frames of compression. This is not in the Offer, which a hop of 0.1.0 forwards as it is.
 	SupportsCompression bool `protobuf:"varint,9,opt,name=supports_compression,json=supportsCompression,proto3" json:"supports_compression,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -704,6 +710,13 @@ func (x *Hello) GetImageRequirements() []byte {
 		return x.ImageRequirements
 	}
 	return nil
+}
+
+func (x *Hello) GetIsImage() bool {
+	if x != nil {
+		return x.IsImage
+	}
+	return false
 }
 
 func (x *Hello) GetSupportsCompression() bool {
@@ -972,8 +985,9 @@ type Reply struct {
 	Receipts []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// For a query with include_sha256. Release 0.1.0 omits it.
 	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	// With the tree of an upload, what the artifact unpacks to; 0 if that is unknown.
+	// For a measurement, as in Measurement.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	IsMeasuring   bool  `protobuf:"varint,151,opt,name=is_measuring,json=isMeasuring,proto3" json:"is_measuring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1064,13 @@ func (x *Reply) GetUnpackedBytes() int64 {
 	return 0
 }
 
+func (x *Reply) GetIsMeasuring() bool {
+	if x != nil {
+		return x.IsMeasuring
+	}
+	return false
+}
+
 // Upload announces part_size bytes of an artifact, which the receiver then requests.
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1057,7 +1078,6 @@ type Upload struct {
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	PartSize      int64                  `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
-	IsDirectory   bool                   `protobuf:"varint,30,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,13 +1138,6 @@ func (x *Upload) GetPartSize() int64 {
 		return x.PartSize
 	}
 	return 0
-}
-
-func (x *Upload) GetIsDirectory() bool {
-	if x != nil {
-		return x.IsDirectory
-	}
-	return false
 }
 
 // Outcome ends a stream.
@@ -1335,7 +1348,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xa2\x03\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xbd\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1349,7 +1362,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"capability\x18\x14 \x01(\fR\n" +
 	"capability\x12-\n" +
-	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x121\n" +
+	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x12\x19\n" +
+	"\bis_image\x18\x1f \x01(\bR\aisImage\x121\n" +
 	"\x14supports_compression\x18\t \x01(\bR\x13supportsCompression\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1367,20 +1381,20 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectories\"f\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
-	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\x88\x02\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xac\x02\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
 	"\x04tree\x18\x03 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x04tree\x125\n" +
 	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\x8c\x01\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12\"\n" +
+	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuring\"i\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1b\n" +
-	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\x12!\n" +
-	"\fis_directory\x18\x1e \x01(\bR\visDirectory\"u\n" +
+	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\"u\n" +
 	"\aOutcome\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x125\n" +
 	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"{\n" +
@@ -1396,7 +1410,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\x99\x02\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xb9\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1408,7 +1422,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14OPERATION_READ_STATE\x10\a\x12\x18\n" +
 	"\x14OPERATION_READ_INPUT\x10\x14\x12\x19\n" +
 	"\x15OPERATION_CHECK_IMAGE\x10\x1e\x12\x1b\n" +
-	"\x17OPERATION_AWAIT_STAGING\x10\x1f*\xf1\x01\n" +
+	"\x17OPERATION_AWAIT_STAGING\x10\x1f\x12\x1e\n" +
+	"\x1aOPERATION_MEASURE_ARTIFACT\x10 *\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

@@ -32,7 +32,12 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.ArtifactCommand_Commit:
 		if old.Content != nil {
-			return &ledgerpb.Result{Object: old}
+			// An artifact of an earlier release gets its size from a later commit of the same content.
+			if old.UnpackedBytes > 0 || kind.Commit.UnpackedBytes == 0 || !proto.Equal(old.Content, kind.Commit.Content) || !m.committer.HasVersion3() {
+				return &ledgerpb.Result{Object: old}
+			}
+			object.UnpackedBytes = kind.Commit.UnpackedBytes
+			break
 		}
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
 			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, nil) == nil {
