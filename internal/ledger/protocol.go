@@ -30,9 +30,12 @@ func CanHost(cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
 	return version >= AgentProtocol || version >= GetRequiredProtocol(task.Spec)
 }
 
+// IsAgentUpgraded reports whether the agent of cell, which may be nil, is later than c299a07. Only such an agent sets Agent.ConfirmsStops.
+func IsAgentUpgraded(cell *ledgerpb.Cell) bool { return cell.GetAgent().GetConfirmsStops() }
+
 // CanShareStorage reports whether task, if it has started, may move to the named cell with Move.SharesStorage.
-// Both agents must know that field, which the same release has added as Agent.ConfirmsStops.
+// Both agents must know that field.
 func (s *State) CanShareStorage(task *ledgerpb.Task, targetName string) bool {
-	isSupported := func(cellName string) bool { return s.Cell(cellName).Record.Agent.GetConfirmsStops() }
+	isSupported := func(cellName string) bool { return IsAgentUpgraded(s.Cell(cellName).Record) }
 	return task.Spec.CoveredUnpackedBytes > 0 && IsStarted(task) && isSupported(task.Cell) && isSupported(targetName)
 }

@@ -90,7 +90,7 @@ func TestRequeueResumesOnlyFromAStateThatCoversTheOutputs(t *testing.T) {
 		"neither outputs nor a state": {},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDataPlane(t, 2, 2)
+			d := newConfirmingDataPlane(t)
 			id := d.submit("p0-c0", asProgram(1))
 			version := d.newCheckpointReport(id).GetCheckpoint()
 			result := version.Checkpoint

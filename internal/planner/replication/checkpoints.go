@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -19,7 +21,24 @@ func (m *Manager) AcceptResult(transaction *ledgerpb.Transaction, task *ledgerpb
 	if exit.Result == nil {
 		return ledgerpb.Refusal_REFUSAL_NONE
 	}
-	return m.AddCheckpoint(transaction, task, exit.Result, exit.Receipts).GetRefusal()
+	result := exit.Result
+	if (exit.ExitCode != 0 || exit.Failure != "") && !ledger.IsAgentUpgraded(m.state.Cell(task.Cell).Record) {
+		result = ledger.CopyMessage(result)
+		result.OutputsAheadCount = max(result.OutputsAheadCount, inferOutputsAhead(task, result))
+	}
+	return m.AddCheckpoint(transaction, task, result, exit.Receipts).GetRefusal()
+}
+
+// inferOutputsAhead bounds the OutputsAheadCount that an agent of an earlier release omits from the result of a failure.
+// Such a result has the last state that the agent captured, and every output that the job has staged since.
+func inferOutputsAhead(task *ledgerpb.Task, result *ledgerpb.Checkpoint) uint64 {
+	resumePoint, stateTree := ledger.GetResumePoint(task), result.GetContent().GetStateTree()
+	// In explicit mode, a later state is that of a call, in which the job waits and stages nothing.
+	isCall := ledger.GetPresentMode(task) == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT && !bytes.Equal(stateTree, resumePoint.GetContent().GetStateTree())
+	if isCall || len(stateTree) == 0 {
+		return 0
+	}
+	return result.OutputCount - min(result.OutputCount, resumePoint.GetOutputCount())
 }
 
 // AddCheckpoint sets the checkpoint of task, a new record, and adds the object
