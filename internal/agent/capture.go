@@ -119,7 +119,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	if isPrecopy {
 		resume()
 	} else {
-		request.AppendOnly, request.AddedDigests, request.KeepsEmptyDirectories = w.capturedOutputs, map[string]string{}, plan.isSuccess
+		request.AppendOnly, request.AddedDigests = w.capturedOutputs, map[string]string{}
+		// No job resumes from either version, so the directories of two runs never mix.
+		request.KeepsEmptyDirectories = plan.isSuccess || len(partialOutputs) > 0
 		for _, output := range plan.addedOutputs {
 			request.AddedDigests[output.Name] = output.Digest
 		}

@@ -93,6 +93,10 @@ func (p *scriptedProgram) runStep(name string) *umbrav1.Output {
 	return output
 }
 
+func (p *scriptedProgram) stageDirectory(name string) {
+	require.NoError(p.t, os.Mkdir(filepath.Join(p.workspace.job.ResultDirectory, driver.OutputDirectoryName, name), 0o700))
+}
+
 // captureVersion describes what a job would restore from the captured version, or returns the capture's status.
 func (p *scriptedProgram) captureVersion(ctx context.Context, operation core.Operation) string {
 	p.sequence++
@@ -132,6 +136,14 @@ func TestVersionHasTheOutputsAndTheWorkOfItsState(t *testing.T) {
 		"missing declared output": {func(p *scriptedProgram) {
 			p.declared, p.declaredErr = []*umbrav1.Output{{Name: "a"}, p.runStep("c")}, fs.ErrNotExist
 		}, success, "state=a work=1 entries=[a c] added=1 ahead=1"},
+		"missing declared output beside a file and an empty directory": {func(p *scriptedProgram) {
+			p.declared, p.declaredErr = []*umbrav1.Output{p.runStep("c")}, fs.ErrNotExist
+			p.stageDirectory("empty")
+		}, success, "state=a work=1 entries=[a c empty] added=1 ahead=1"},
+		"missing declared output beside no file": {func(p *scriptedProgram) {
+			p.declaredErr = fs.ErrNotExist
+			p.stageDirectory("empty")
+		}, success, firstInstant},
 		"full disk": {func(p *scriptedProgram) { p.declaredErr = syscall.ENOSPC }, success, core.StatusFailed.String()},
 		"success after a full disk": {func(p *scriptedProgram) {
 			p.declaredErr = syscall.ENOSPC

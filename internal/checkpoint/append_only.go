@@ -65,10 +65,12 @@ func (d *AppendOnlyDirectory) indexFiles(m *manifest) map[string]fileContent {
 
 // selectEntries leaves t only those entries of the directory that are, or contain, a file of the last version or of addedDigests.
 func (d *AppendOnlyDirectory) selectEntries(t *treeCapture, addedDigests map[string]string, keepsDirectories bool) {
-	isSelected := map[*entry]bool{}
+	isSelected, hasChild := map[*entry]bool{}, map[*entry]bool{}
 	for _, e := range slices.Backward(t.entries) {
 		path, isBelow := d.getRelativePath(&e.entry)
-		if _, isAdded := addedDigests[path]; !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] || keepsDirectories && e.kind == kindDirectory {
+		isKeptDirectory := keepsDirectories && e.kind == kindDirectory && !hasChild[&e.entry]
+		hasChild[e.parent] = true
+		if _, isAdded := addedDigests[path]; !isBelow || isAdded || d.HasFile(path) || isSelected[&e.entry] || isKeptDirectory {
 			isSelected[&e.entry], isSelected[e.parent] = true, true
 		}
 	}

@@ -24,7 +24,7 @@ type CaptureRequest struct {
 	AppendOnly *AppendOnlyDirectory
 	// AddedDigests holds the hexadecimal BLAKE3 digest that each added file must have, by its path below that directory.
 	AddedDigests map[string]string
-	// KeepsEmptyDirectories exempts directories from that restriction.
+	// KeepsEmptyDirectories exempts empty directories from that restriction.
 	KeepsEmptyDirectories bool
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
