@@ -97,11 +97,7 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 	source.ObjectId, source.Sha256, source.ResultTree = object.Id, object.Digest, object.Content.ResultTree
 	source.Epoch, source.Sequence = object.Content.Epoch, object.Content.Sequence
 
-	holders := object.listPeers((*ledgerpb.Replica).GetVerified)
-	rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
-	isRemote := func(holder checkpoint.Peer) bool { return object.cells[holder.Name].GetPlatform() != request.Platform }
-	holders = append(slices.DeleteFunc(slices.Clone(holders), isRemote), slices.DeleteFunc(holders, func(holder checkpoint.Peer) bool { return !isRemote(holder) })...)
-	object.sortByLiveness(holders)
+	holders := object.listInputHolders(request.Platform, input)
 	for _, holder := range holders {
 		source.Replicas = append(source.Replicas, &agentpb.InputHolder{Cell: holder.Name, Address: holder.Address})
 		if object.cells[holder.Name].GetAgent().GetProtocolVersion() >= ledger.AgentProtocol {
@@ -113,12 +109,35 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 			source.OutputRelay = relay
 		}
 	}
-	if input.SizeBytes >= minTrackedBytes && (len(holders) == 0 || isRemote(holders[0])) {
+	isRemote := len(holders) == 0 || object.cells[holders[0].Name].GetPlatform() != request.Platform
+	if input.SizeBytes >= minTrackedBytes && isRemote && s.canCacheInput(ctx, shard, request.Cell, input) {
 		for _, cell := range s.tracker.addCell(trackedInput{request.Platform, request.Task.Tenant, string(source.ResultTree)}, request.Cell, time.Now()) {
 			source.Caches = append(source.Caches, &agentpb.InputHolder{Cell: cell})
 		}
 	}
 	return source, nil
+}
+
+// listInputHolders returns the holders in the order in which a cell of platform should ask them for input.
+func (o *storedObject) listInputHolders(platform string, input *ledgerpb.Input) []checkpoint.Peer {
+	holders := o.listPeers((*ledgerpb.Replica).GetVerified)
+	rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
+	isRemote := func(holder checkpoint.Peer) bool { return o.cells[holder.Name].GetPlatform() != platform }
+	holders = append(slices.DeleteFunc(slices.Clone(holders), isRemote), slices.DeleteFunc(holders, func(holder checkpoint.Peer) bool { return !isRemote(holder) })...)
+	if input.Task != "" {
+		o.sortByRelease(holders)
+	}
+	o.sortByLiveness(holders)
+	return holders
+}
+
+// canCacheInput reports whether the cell's copy of input will be complete. An earlier agent omits the empty directories of a task's outputs.
+func (s *inputService) canCacheInput(ctx context.Context, shard uint32, cell string, input *ledgerpb.Input) bool {
+	if input.Task == "" {
+		return true
+	}
+	result, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_CellRecord{CellRecord: cell}})
+	return err == nil && len(result.Cells) == 1 && ledger.IsAgentUpgraded(result.Cells[0].Record)
 }
 
 func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agentpb.InputService_ReadInputServer) error {

@@ -159,7 +159,7 @@ func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell
 
 func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
 	fileSizes := map[string]int64{}
-	tree, err := r.openTaskTree(ctx, r.key, checkpoint.ResultTree, logPrefix, collectSizes(fileSizes))
+	tree, err := r.openTaskTree(ctx, r.key, treeRequest{kind: checkpoint.ResultTree}, logPrefix, collectSizes(fileSizes))
 	if tree == nil {
 		return err
 	}

@@ -86,9 +86,10 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 		}
 		return err
 	}
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, addEntry)
+	listsDirectories := request.IncludeEmptyDirectories && !request.CheckpointState
+	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, listsDirectories, addEntry)
 	if tree != nil {
-		if request.IncludeEmptyDirectories && !request.CheckpointState {
+		if listsDirectories {
 			err = convertCellError(ctx, visitEmptyOutputDirectories(tree, addEntry))
 		}
 		tree.Close()

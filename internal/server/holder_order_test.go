@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newObjectDuringUpgrade returns an object with two holders of an earlier release on p0, and one that is upgraded on p1.
+func newObjectDuringUpgrade() *storedObject {
+	object := &storedObject{&ledgerpb.Object{Content: &ledgerpb.Content{ResultTree: []byte("result")}}, map[string]*ledgerpb.Cell{}}
+	for name, platform := range map[string]string{"earlier-0": "p0", "earlier-1": "p0", "upgraded": "p1"} {
+		object.Replicas = append(object.Replicas, &ledgerpb.Replica{Cell: name, Verified: true})
+		object.cells[name] = &ledgerpb.Cell{Platform: platform, Agent: &ledgerpb.Agent{Address: name, ConfirmsStops: name == "upgraded"}}
+	}
+	return object
+}
+
+func TestListOfDirectoriesAsksAnUpgradedHolderFirst(t *testing.T) {
+	for range 30 { // The order of the holders is otherwise random.
+		var addresses []string
+		relay := &dataRelay{directoryCache: &directoryCache{dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			addresses = append(addresses, address)
+			return nil, errors.New("connection refused")
+		}}}
+
+		_, err := relay.openTree(t.Context(), treeRequest{checkpoint.ResultTree, true}, func() (*storedObject, error) { return newObjectDuringUpgrade(), nil })
+
+		if err == nil || len(addresses) != 3 || addresses[0] != "upgraded" {
+			t.Fatalf("dialed %v with error %v, expected every holder, and the upgraded one first", addresses, err)
+		}
+	}
+}
+
+func TestOnlyATaskInputPrefersAnUpgradedHolderToANearOne(t *testing.T) {
+	for _, input := range []*ledgerpb.Input{{Task: "producer"}, {Artifact: "scene"}} {
+		if holders := newObjectDuringUpgrade().listInputHolders("p0", input); (holders[0].Name == "upgraded") != (input.Task != "") {
+			t.Errorf("holders of %v = %v, expected the upgraded one first only for a task's outputs", input, holders)
+		}
+	}
+}

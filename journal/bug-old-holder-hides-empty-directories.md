@@ -1,0 +1,13 @@
+# A holder of an earlier release hid empty directories
+
+**Found by** an independent test of the clients.
+
+**Symptom.** While only some agents were upgraded, 12 of 30 downloads of one task lacked an empty output directory, and consumer tasks did not see it.
+
+**Cause.** A reader chose any holder, and an earlier agent lists no directory.
+
+**Fix.** A listing with directories, and the fetch of a task input, ask the upgraded holders first. The cache of an earlier agent is not offered for a task input.
+
+**Cost.** During an upgrade, a task input may come from another platform. The lookup of a remote task input of 1 MiB or more reads one more record. While only earlier agents serve a result, it is read as their release reads it, without the directories.
+
+**Tests.** `internal/server/holder_order_test.go`. No test covers the cache.
