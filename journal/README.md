@@ -220,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
+| A failed task's outputs lacked their empty directories | [bug-failed-task-drops-empty-directories](bug-failed-task-drops-empty-directories.md) |
 | Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
 | A new leader left a quota share unused | [bug-failover-strands-quota-share](bug-failover-strands-quota-share.md) |
 | A server of 0.1.0 dropped fields of a request | [bug-fields-dropped-by-old-server](bug-fields-dropped-by-old-server.md) |
@@ -314,6 +315,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A move fenced the only instance that could run | [bug-move-without-usable-image](bug-move-without-usable-image.md) |
 | A new shard refused tenants below their quotas | [bug-new-shard-without-quota](bug-new-shard-without-quota.md) |
 | A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
+| A requeue resumed behind the outputs of an earlier agent's result | [bug-old-agent-result-is-requeued](bug-old-agent-result-is-requeued.md) |
+| A holder of an earlier release hid empty directories | [bug-old-holder-hides-empty-directories](bug-old-holder-hides-empty-directories.md) |
 | A resumed watch showed old revisions with a later spec | [bug-old-revision-with-later-spec](bug-old-revision-with-later-spec.md) |
 | A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
 | The oscillation rule rejected tasks on an idle fleet | [bug-oscillation-rejects-tasks](bug-oscillation-rejects-tasks.md) |
