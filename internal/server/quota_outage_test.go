@@ -1,7 +1,7 @@
 package server
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +64,7 @@ func TestQuotaSharesMoveWhileShardZeroIsDown(t *testing.T) {
 	c.joinServer("s1")
 	c.addShard(1, []string{"s1"}, "p2")
 	c.addShard(2, []string{"s1"}, "p3")
+	require.WaitUntil(t, "the directory has version 3", c.nodes["s1"].server.hasVersion3)
 	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
 	c.killServer("s0")
 
@@ -71,15 +72,16 @@ func TestQuotaSharesMoveWhileShardZeroIsDown(t *testing.T) {
 	spec := &ledgerpb.Spec{Power: 400e3, MinPower: 400e3, Duration: 1000, MaxDuration: 1000, Deadline: time.Now().Add(time.Hour).UnixMilli(), Priority: umbrav1.Priority_PRIORITY_STANDARD}
 	require.Value(shards.Execute(ctx, 1, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{Tenant: testTenant, RequestId: "waiter", Spec: spec}}}))
 
-	var sharePower int64
-	for deadline := time.Now().Add(3 * quota.RoundInterval); sharePower < spec.Power && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	require.WaitUntil(t, "shard 1 has a share of 400 W", func() bool {
 		registration := &ledgerpb.Registration{Cell: "p2-c0", Platform: "p2", Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}
 		require.Value(shards.Execute(ctx, 1, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: registration}}))
-		sharePower = require.Value(shards.Query(ctx, 1, &shardpb.Query{Kind: &shardpb.Query_Account{Account: testTenant}})).Quotas[0].RunningPower
-	}
-	var err error
-	if sharePower < spec.Power {
-		err = fmt.Errorf("shard 1 has running_power=%d, expected at least %d", sharePower, spec.Power)
-	}
-	require.ExpectedFailure(t, "quota-shares-need-shard-0", err)
+		return require.Value(shards.Query(ctx, 1, &shardpb.Query{Kind: &shardpb.Query_Account{Account: testTenant}})).Quotas[0].RunningPower >= spec.Power
+	})
+
+	c.startServer("s0")
+
+	require.WaitUntil(t, "the leader of shard 0 has taken over every share", func() bool {
+		accounts, err := c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 3)
+		return err == nil && !slices.ContainsFunc(accounts, func(account quota.Account) bool { return account.Share.CoordinatorId != 0 })
+	})
 }

@@ -238,4 +238,6 @@ func (s *localReplicas) listLedGroups() map[uint32]*consensus.Group {
 }
 
 // leadsFirstShard reports whether this server leads shard 0, and so runs the cluster's background work.
-func (s *localReplicas) leadsFirstShard() bool { return s.listLedGroups()[0] != nil }
+func (s *localReplicas) leadsFirstShard() bool { return s.leadsShard(0) }
+
+func (s *localReplicas) leadsShard(shard uint32) bool { return s.listLedGroups()[shard] != nil }

@@ -227,7 +227,7 @@ func open(config Config) (*Server, error) {
 		Shards: s.shards, LoadView: s.loadView, RefreshDirectory: s.refreshDirectory,
 		OnDecision: s.metrics.recordDecision, DrawIndex: rand.IntN, ForEach: shardclient.ForEachShard,
 	}
-	s.escrow = &quota.Escrow{Shards: s.shards, LoadView: s.loadView, ReadDirectory: s.readDirectory, IsLeader: s.leadsFirstShard, IsAvailable: s.submissions.IsAvailable, Logger: s.logger}
+	s.escrow = &quota.Escrow{Shards: s.shards, LoadView: s.loadView, ReadDirectory: s.readDirectory, LeadsShard: s.leadsShard, IsAvailable: s.submissions.IsAvailable, Logger: s.logger}
 	s.policies = policyClient{s.directoryCache, s.escrow, s.findLeader}
 	s.platforms = &platformAssigner{s.directoryCache, make(chan platformRequest)}
 	s.data = &dataRelay{s.directoryCache, s.submissions}

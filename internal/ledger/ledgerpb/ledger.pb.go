@@ -4308,7 +4308,11 @@ type Quota struct {
 	LiveTasks     int64 `protobuf:"varint,6,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
 	StorageBytes  int64 `protobuf:"varint,7,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
 	// With several shards, the cluster-wide limits that the other fields are a share of.
-	Total         *Quota `protobuf:"bytes,8,opt,name=total,proto3" json:"total,omitempty"`
+	Total *Quota `protobuf:"bytes,8,opt,name=total,proto3" json:"total,omitempty"`
+	// The power and the work that the shard may not use because a task of another shard waits, and that no other shard has been given.
+	Withheld *Quota `protobuf:"bytes,9,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// The server process that last took over this share while shard 0 was down, or 0 if the leader of shard 0 moves it.
+	CoordinatorId uint64 `protobuf:"fixed64,10,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4397,6 +4401,20 @@ func (x *Quota) GetTotal() *Quota {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *Quota) GetWithheld() *Quota {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+func (x *Quota) GetCoordinatorId() uint64 {
+	if x != nil {
+		return x.CoordinatorId
+	}
+	return 0
 }
 
 // Setting is an entry of the cluster directory, which shard 0 stores.
@@ -4963,7 +4981,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"taskCutoff\x12#\n" +
 	"\routput_cutoff\x18\x02 \x01(\x03R\foutputCutoff\x12\x1b\n" +
 	"\tpaused_at\x18\x03 \x01(\x03R\bpausedAt\x12!\n" +
-	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"\x97\x02\n" +
+	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"\xef\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
@@ -4973,7 +4991,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"live_tasks\x18\x06 \x01(\x03R\tliveTasks\x12#\n" +
 	"\rstorage_bytes\x18\a \x01(\x03R\fstorageBytes\x12)\n" +
-	"\x05total\x18\b \x01(\v2\x13.umbra.ledger.QuotaR\x05total\"M\n" +
+	"\x05total\x18\b \x01(\v2\x13.umbra.ledger.QuotaR\x05total\x12/\n" +
+	"\bwithheld\x18\t \x01(\v2\x13.umbra.ledger.QuotaR\bwithheld\x12%\n" +
+	"\x0ecoordinator_id\x18\n" +
+	" \x01(\x06R\rcoordinatorId\"M\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -5145,11 +5166,12 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	37, // 67: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
 	40, // 68: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
 	40, // 69: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 70: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

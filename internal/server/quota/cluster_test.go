@@ -66,7 +66,7 @@ func newTestCluster(t *testing.T, shardCount int, totalWatts int64) *testCluster
 func (c *testCluster) newEscrow() *Escrow {
 	view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{FormatVersion: 3}}, ShardCount: uint32(len(c.states))}
 	return &Escrow{Shards: shardclient.Client{Transport: c}, LoadView: func() *directory.View { return view }, Logger: slog.New(slog.DiscardHandler),
-		IsLeader: func() bool { return true }, IsAvailable: func(uint32) bool { return true }}
+		LeadsShard: func(uint32) bool { return true }, IsAvailable: func(uint32) bool { return true }}
 }
 
 func (c *testCluster) ExecuteBatch(_ context.Context, shard uint32, commands []*ledgerpb.Command) (results []*ledgerpb.Result, _ error) {

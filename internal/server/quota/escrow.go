@@ -6,6 +6,8 @@
 // reads again what each shard holds, and only then raises the others, so a
 // failure between the steps leaves quota unused, never exceeded. It also moves share that tasks hold for a critical task, and that of overrunning jobs for any.
 //
+// While shard 0 is down, the leader of the lowest available shard moves the shares of the others.
+//
 // The default quota is divided evenly, without a record. A tenant that an even
 // share holds back gets an empty total, and so shares of its own, until it is idle.
 package quota
@@ -47,18 +49,20 @@ type Escrow struct {
 	// LoadView returns the server's copy of the directory, and ReadDirectory brings it up to date.
 	LoadView      func() *directory.View
 	ReadDirectory func(context.Context) (settingRevision uint64, err error)
-	// IsLeader reports whether this server leads shard 0.
-	IsLeader func() bool
+	// LeadsShard reports whether this server leads a shard.
+	LeadsShard func(shard uint32) bool
 	// IsAvailable reports whether the last probe of a shard succeeded.
 	IsAvailable func(shard uint32) bool
 	Logger      *slog.Logger
 
 	// mutex orders the writes of policies and shares.
 	mutex sync.Mutex
-	// remaining holds the totals that the rotation of ReconcileShards has yet to visit.
-	remaining []*ledgerpb.Quota
-	// mutex guards outage.budgets.
+	// remaining holds the tenants that the rotation of ReconcileShards has yet to visit.
+	remaining []string
+	// mutex guards outage.budgets and fallbackID.
 	outage outage
+	// fallbackID is 0 until getCoordinatorID has chosen it.
+	fallbackID uint64
 }
 
 // Account is a tenant's position on one shard. Held and waiting use a Quota's fields as amounts.
@@ -134,24 +138,29 @@ func (e *Escrow) queryAccounts(ctx context.Context, query *shardpb.Query, shards
 // a share that is derived from the quota replaces none that was derived from a later one.
 func (e *Escrow) readEscrow(ctx context.Context, tenant string, shards []uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
 	accounts, err = e.queryAccounts(ctx, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}, IncludeQuotaUses: true}, shards)
-	if err == nil {
-		own, err = e.ReadTotalQuota(ctx, tenant)
+	if err != nil {
+		return nil, nil, err
 	}
+	if shards[0] != 0 {
+		return accounts, findCopiedTotal(tenant, accounts), nil
+	}
+	own, err = e.ReadTotalQuota(ctx, tenant)
 	return accounts, own, err
 }
 
 // rebalanceQuota runs both steps on shards, some or all of shardCount, for a tenant that has a total, and reports whether
 // the even shares of the default would now do as well. The caller is within RunChange.
 func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uint32, shardCount uint32) (isDefault bool, err error) {
-	policy, err := e.Shards.ReadPolicy(ctx, 0)
+	policy, err := e.Shards.ReadPolicy(ctx, shards[0])
 	if err != nil {
 		return false, err
 	}
+	coordinatorID := e.getCoordinatorID(shards)
 	isDefault = true
 	// yielding holds, by index, the accounts of the first step whose overrunning jobs have yielded.
 	yielding := map[int]Account{}
 	for _, isRaising := range []bool{false, true} {
-		boundSettings, err := e.readBoundSettings(ctx, tenant, shardCount)
+		boundSettings, err := e.readBoundSettings(ctx, tenant, shards, shardCount)
 		if err != nil {
 			return false, err
 		}
@@ -166,6 +175,12 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 		for index, earlier := range yielding {
 			// A job that has lost its work is no longer overrunning, and would get the quota back by its priority.
 			accounts[index].waiters, accounts[index].waiting, accounts[index].criticalClaims = earlier.waiters, earlier.waiting, earlier.criticalClaims
+		}
+		if hasOtherCoordinator(accounts, coordinatorID) {
+			if err := e.takeOverShares(ctx, own, shards, accounts, boundSettings); err != nil {
+				return false, err
+			}
+			return e.rebalanceQuota(ctx, tenant, shards, shardCount)
 		}
 		total := planner.AddQuotaDefaults(own, policy)
 		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
@@ -194,7 +209,7 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 		}
 		if err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
-			shares[index].Weight, shares[index].Total = own.Weight, own
+			shares[index].Weight, shares[index].Total, shares[index].CoordinatorId = own.Weight, own, coordinatorID
 			command := newShareCommand(accounts[index].sequence, shares[index])
 			if hasClaim := !isRaising && addClaim(command, granted, mustYield, int(index)); !hasClaim && proto.Equal(shares[index], stored[index]) {
 				return nil
@@ -224,13 +239,13 @@ func isIdle(position Account) bool {
 
 // releaseShares returns a tenant whose shares are even to the default. The caller is within RunChange.
 func (e *Escrow) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
-	boundSettings, err := e.readBoundSettings(ctx, tenant, shardCount)
+	boundSettings, err := e.readBoundSettings(ctx, tenant, listShards(shardCount), shardCount)
 	if err != nil {
 		return err
 	}
 	accounts, own, err := e.readEscrow(ctx, tenant, listShards(shardCount))
 	empty := &ledgerpb.Quota{Tenant: tenant}
-	if err != nil || !proto.Equal(own, empty) {
+	if err != nil || !proto.Equal(own, empty) || hasOtherCoordinator(accounts, 0) {
 		return err
 	}
 	if err := e.storeUsageBounds(ctx, boundSettings, make(usageBounds, shardCount)); err != nil {
@@ -272,13 +287,17 @@ func (e *Escrow) ChangeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, t
 func (e *Escrow) ReconcileShards(ctx context.Context) {
 	shardCount := e.LoadView().ShardCount
 	shards := slices.DeleteFunc(listShards(shardCount), func(shard uint32) bool { return !e.IsAvailable(shard) })
-	if len(shards) <= 1 || !e.IsLeader() {
+	// The leader of shard 0 in an earlier release would ignore Quota.CoordinatorId.
+	if shardCount <= 1 || len(shards) == 0 || !e.LeadsShard(shards[0]) || shards[0] != 0 && !e.LoadView().HasVersion3() {
 		e.outage.availableShards = nil
 		return
 	}
 	defer func() { e.outage.lastRoundTime = time.Now() }()
 	err := e.runLocked(ctx, func(ctx context.Context) error {
 		e.outage.beginRound(shards)
+		if shards[0] != 0 {
+			return nil
+		}
 		return e.copyPolicyTo(ctx, shards)
 	})
 	var tenants []string
@@ -302,26 +321,50 @@ func (e *Escrow) selectTenants(ctx context.Context, shards []uint32) ([]string, 
 		return err
 	})
 	if err == nil && len(e.remaining) == 0 {
-		e.remaining, err = e.ListTotalQuotas(ctx)
+		e.remaining, err = e.listEscrowedTenants(ctx, shards)
 	}
 	tenants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(limited...))))
 	rand.Shuffle(len(tenants), func(a, b int) { tenants[a], tenants[b] = tenants[b], tenants[a] })
 	tenants = tenants[:min(len(tenants), tenantsPerRound)]
 	for count := 0; count < tenantsPerRound && len(e.remaining) > 0; count++ {
-		tenants, e.remaining = append(tenants, e.remaining[0].Tenant), e.remaining[1:]
+		tenants, e.remaining = append(tenants, e.remaining[0]), e.remaining[1:]
 	}
 	return tenants, err
 }
 
+// listEscrowedTenants returns the tenants that have a total on one of shards. Shard 0 lacks those that got shares while it was down.
+func (e *Escrow) listEscrowedTenants(ctx context.Context, shards []uint32) ([]string, error) {
+	tenants := make([][]string, len(shards))
+	err := shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
+		if shards[index] == 0 {
+			totals, err := e.ListTotalQuotas(ctx)
+			for _, total := range totals {
+				tenants[index] = append(tenants[index], total.Tenant)
+			}
+			return err
+		}
+		return e.Shards.QueryEveryPage(ctx, shards[index], &shardpb.Query{Kind: &shardpb.Query_Quotas{}}, func(page *shardpb.QueryResult) {
+			for _, share := range page.Quotas {
+				if share.Total != nil {
+					tenants[index] = append(tenants[index], share.Tenant)
+				}
+			}
+		})
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(tenants...)))), err
+}
+
 func (e *Escrow) visitTenant(ctx context.Context, tenant string, shards []uint32, shardCount uint32) error {
 	// The total comes first, so that every share has one and stays in the rotation.
-	if err := e.Shards.UpdateSetting(ctx, 0, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
-		if len(value) == 0 {
-			return proto.Marshal(&ledgerpb.Quota{Tenant: tenant})
+	if shards[0] == 0 {
+		if err := e.Shards.UpdateSetting(ctx, 0, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+			if len(value) == 0 {
+				return proto.Marshal(&ledgerpb.Quota{Tenant: tenant})
+			}
+			return value, nil
+		}); err != nil {
+			return err
 		}
-		return value, nil
-	}); err != nil {
-		return err
 	}
 	isDefault, err := e.rebalanceQuota(ctx, tenant, shards, shardCount)
 	if err != nil || !isDefault {

@@ -43,15 +43,16 @@ func (o *outage) limitTotal(total *ledgerpb.Quota, accounts []Account, available
 		if *limit == 0 {
 			continue
 		}
-		amount := listDimensions(budget)[index]
+		amount, least := listDimensions(budget)[index], *listDimensions(leastShare)[index]
 		if *amount == 0 {
 			for _, account := range accounts {
 				// A shard has no share of a limit that was set during the outage.
-				share := cmp.Or(*listDimensions(account.Share)[index], *limit/int64(len(bounds)))
-				*amount = min(*amount+min(max(0, share), maxAmount), maxAmount)
+				if share := cmp.Or(getAllotment(account.Share, index), *limit/int64(len(bounds))); share != least {
+					*amount = min(*amount+min(share, maxAmount), maxAmount)
+				}
 			}
 		}
-		if *limit = max(min(*limit, *amount), bounds.computeRemainder(index, *limit, availableShards)); *limit == 0 {
+		if *limit = max(least, min(*limit, *amount), bounds.computeRemainder(index, *limit, availableShards)); *limit == 0 {
 			return nil
 		}
 	}

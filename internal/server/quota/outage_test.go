@@ -18,7 +18,7 @@ func TestOutageLeavesTheOtherShardsWhatTheDeadOneCannotUse(t *testing.T) {
 	}{
 		"share in transit":            {newPowerAccount(100, 0), true, 400},
 		"usage above the share":       {newPowerAccount(100, 300), true, 200},
-		"share of an earlier release": {newPowerAccount(100, 0), false, 101},
+		"share of an earlier release": {newPowerAccount(100, 0), false, 100},
 	} {
 		total, accounts := &ledgerpb.Quota{RunningPower: 500}, []Account{newPowerAccount(1, 0), newPowerAccount(100, 400), test.deadAccount}
 		bounds := make(usageBounds, 3)

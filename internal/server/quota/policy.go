@@ -19,7 +19,7 @@ import (
 func (e *Escrow) RunChange(change func() error) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.IsLeader() {
+	if !e.LeadsShard(0) {
 		return status.Errorf(codes.Unavailable, "the server does not lead shard 0")
 	}
 	for {

@@ -18,6 +18,11 @@ func listDimensions(quota *ledgerpb.Quota) [5]*int64 {
 	return [...]*int64{&quota.RunningPower, &quota.ReservedWork, &quota.CriticalPower, &quota.LiveTasks, &quota.StorageBytes}
 }
 
+// getAllotment returns one dimension of share together with its withheld part. No other shard gets any of that before a write to share has lowered it.
+func getAllotment(share *ledgerpb.Quota, dimension int) int64 {
+	return *listDimensions(share)[dimension] + *listDimensions(cmp.Or(share.Withheld, &ledgerpb.Quota{}))[dimension]
+}
+
 // AddAmounts adds each divided field of part to total, saturating at maxAmount.
 func AddAmounts(total, part *ledgerpb.Quota) {
 	for index, dimension := range listDimensions(total) {
@@ -50,7 +55,7 @@ func divideAmount(total int64, held, waiting, sizes []int64) []int64 {
 
 // computeShares returns each shard's share of total. With isRaising false, no
 // share exceeds the present one. With it true, none falls, and they rise only
-// by what no shard holds or may yet take under its present share.
+// by what no shard holds or may yet take under its present allotment.
 func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []*ledgerpb.Quota {
 	shares := make([]*ledgerpb.Quota, len(accounts))
 	for shard := range shares {
@@ -62,9 +67,10 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		if *limit == 0 {
 			continue
 		}
-		var present, held, kept, waiting, sizes []int64
+		var present, allotted, held, kept, waiting, sizes []int64
 		for shard, account := range accounts {
 			present, held = append(present, *listDimensions(account.Share)[index]), append(held, *listDimensions(account.Held)[index])
+			allotted = append(allotted, getAllotment(account.Share, index))
 			kept, waiting = append(kept, *listDimensions(granted[shard].Held)[index]), append(waiting, *listDimensions(granted[shard].waiting)[index])
 			// A task needs power and energy at once, so both go to the shards in one order.
 			sizes = append(sizes, granted[shard].waiting.RunningPower)
@@ -74,23 +80,32 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		}
 		unclaimed := *limit
 		for shard := range accounts {
-			if isRaising && present[shard] == *listDimensions(leastShare)[index] {
+			if isRaising && allotted[shard] == *listDimensions(leastShare)[index] {
 				// Otherwise another shard would get less than its target, and so too little for its task.
-				present[shard] = 0
+				present[shard], allotted[shard] = 0, 0
 			}
-			unclaimed = max(0, unclaimed-max(present[shard], held[shard]))
+			unclaimed = max(0, unclaimed-max(allotted[shard], held[shard]))
 		}
 		for shard, target := range divideAmount(*limit, kept, waiting, sizes) {
+			allotment := allotted[shard]
+			if !isRaising {
+				allotment = min(allotment, target)
+			}
 			if withheld := granted[shard].withheld; withheld != nil {
 				target = max(0, target-*listDimensions(withheld)[index])
 			}
 			share := min(target, cmp.Or(present[shard], target))
 			if isRaising {
-				claimed := max(present[shard], held[shard])
+				claimed := max(allotted[shard], held[shard])
 				raise := min(max(0, target-claimed), unclaimed)
 				share, unclaimed = max(present[shard], min(target, claimed)+raise), unclaimed-raise
 			}
-			*listDimensions(shares[shard])[index] = cmp.Or(share, *listDimensions(leastShare)[index])
+			share = cmp.Or(share, *listDimensions(leastShare)[index])
+			*listDimensions(shares[shard])[index] = share
+			if allotment > max(0, share) {
+				shares[shard].Withheld = cmp.Or(shares[shard].Withheld, &ledgerpb.Quota{})
+				*listDimensions(shares[shard].Withheld)[index] = allotment - share
+			}
 		}
 	}
 	return shares

@@ -19,10 +19,10 @@ const usageBoundKeyPrefix = "quota-bound/"
 // usageBounds holds one tenant's bounds by shard. A bound is nil if it is unknown.
 type usageBounds []*ledgerpb.Quota
 
-// readBoundSettings returns the settings of the tenant's bounds by shard, or nil if the cluster stores none.
-func (e *Escrow) readBoundSettings(ctx context.Context, tenant string, shardCount uint32) ([]*ledgerpb.Setting, error) {
+// readBoundSettings returns the settings of the tenant's bounds by shard, or nil if the cluster stores none or shards lacks shard 0.
+func (e *Escrow) readBoundSettings(ctx context.Context, tenant string, shards []uint32, shardCount uint32) ([]*ledgerpb.Setting, error) {
 	// No share moves while one of two shards is down.
-	if shardCount <= 2 || !e.LoadView().HasVersion3() {
+	if shardCount <= 2 || shards[0] != 0 || !e.LoadView().HasVersion3() {
 		return nil, nil
 	}
 	prefix := usageBoundKeyPrefix + strconv.Quote(tenant) + "/"
@@ -71,7 +71,7 @@ func (b usageBounds) recordShares(shards []uint32, accounts []Account, shares []
 	for position, account := range accounts {
 		bound := &ledgerpb.Quota{Tenant: shares[position].Tenant}
 		for index, amount := range listDimensions(bound) {
-			*amount = max(cmp.Or(*listDimensions(account.Share)[index], maxAmount), cmp.Or(*listDimensions(shares[position])[index], maxAmount), *listDimensions(account.Held)[index])
+			*amount = max(cmp.Or(getAllotment(account.Share, index), maxAmount), cmp.Or(getAllotment(shares[position], index), maxAmount), *listDimensions(account.Held)[index])
 		}
 		b[shards[position]] = bound
 	}
