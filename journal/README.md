@@ -253,6 +253,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restarted overrun lost half of a grace period that fitted | [bug-restarted-overrun-loses-grace](bug-restarted-overrun-loses-grace.md) |
 | An overrunning job that may not be suspended kept its quota | [bug-unsuspendable-overrun-keeps-quota](bug-unsuspendable-overrun-keeps-quota.md) |
 | A critical task preferred victims of its own shard | [bug-quota-victims-prefer-own-shard](bug-quota-victims-prefer-own-shard.md) |
+| No quota share moved while shard 0 was down | [bug-quota-shares-need-shard-0](bug-quota-shares-need-shard-0.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |

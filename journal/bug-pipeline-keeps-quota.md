@@ -9,6 +9,6 @@
 **Fix.** A promoted waiter keeps its precedence until it has searched for a cell. The escrow withholds the first waiter's shortfall from every other shard, since it cannot know which frees quota first.
 A running job can still extend within what it holds.
 
-**Cost.** Lower priorities wait for that search. A withheld share stays unused if shard 0 goes down meanwhile, since no share moves without it. That is the known issue `quota-shares-need-shard-0`. No fix was attempted: it needs another coordinator of the escrow, fenced against the first.
+**Cost.** Lower priorities wait for that search. A withheld share stayed unused if shard 0 went down, until [a later fix](bug-quota-shares-need-shard-0.md).
 
 **Tests.** `planner.TestNextStageYieldsFreedQuotaToAHigherPriority`, `quota.TestNoShardReusesFreedQuotaWhileATaskOfAnotherWaits`.

@@ -19,7 +19,7 @@ const maxCriticalClaims = 32
 
 // Times, in milliseconds.
 const (
-	// shareTimeout bounds the wait of a claim for the servers, which move no share while shard 0 is down.
+	// shareTimeout bounds the wait of a claim for a command from the coordinator of the shares, which may be down.
 	shareTimeout = 3_000
 	// shareRaiseDelay allows for the step in which the servers raise shares after they have reclaimed quota.
 	shareRaiseDelay = 250

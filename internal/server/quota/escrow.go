@@ -43,7 +43,7 @@ const (
 	maxAmount = math.MaxInt64 / 2
 )
 
-// Escrow reads quotas on any server, and changes them and the policy on the leader of shard 0.
+// Escrow reads quotas on any server, and changes them and the policy on the leader of shard 0. See getCoordinatorID for the shares.
 type Escrow struct {
 	Shards shardclient.Client
 	// LoadView returns the server's copy of the directory, and ReadDirectory brings it up to date.
