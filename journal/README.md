@@ -371,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
+| A restore discarded the last copy of an acknowledged checkpoint | [bug-restore-discards-last-copy](bug-restore-discards-last-copy.md) |
 | A restore discarded a result that had not been copied | [bug-restore-discards-uncopied-result](bug-restore-discards-uncopied-result.md) |
 | Saves draw power that no budget holds | [bug-saves-exceed-power](bug-saves-exceed-power.md) |
 | A restore gave a transferred request ID two tasks | [bug-restore-duplicates-transferred-request](bug-restore-duplicates-transferred-request.md) |
@@ -390,6 +391,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |
 | A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
+| A restore ran a failed job again | [bug-restore-reruns-failed-job](bug-restore-reruns-failed-job.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
 | Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |

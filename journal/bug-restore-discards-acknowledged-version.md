@@ -10,6 +10,7 @@
 
 **Cost.** An unacknowledged version with two copies may replace one with three, until repair adds the third.
 
-**What remains.** If two of the three holders return with empty disks, and the third has missed the acknowledgement, the inventories equal those of a capture that was never copied. That version is still discarded, if the earlier one has more copies.
+**Second case.** If two of the three holders returned with empty disks, and the third had missed the acknowledgement, the inventories equalled those of a capture that was never copied.
+That version was still discarded. It was the known issue `restore-discards-last-copy`, and is [fixed](bug-restore-discards-last-copy.md).
 
 **Test.** `planner.TestRestoreKeepsOutputsOfACheckpointThatLostOneHolder`.

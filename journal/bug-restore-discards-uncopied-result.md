@@ -9,7 +9,7 @@ preferred the checkpoint with three. Adopting that copy would have left the comm
 
 **Fix.** A cell captures the result of a fenced program that has succeeded, and only then lists its versions. The exit record has the fields of the spec that this needs.
 After the last inventory, the planner asks the checkpoint's holders, once, to fetch such a result and repeat their inventories. The adoption then counts copies as before, so a failed copy costs only the rerun.
-A failed job's result is neither captured nor copied.
+A failed job's result needed [another fix](bug-restore-reruns-failed-job.md).
 
 The first version adopted the single copy at `finish --force`, because the fetching cells counted as unknown disks that might hold the others. The setting `restore/copying-results` now records that each has been listed.
 

@@ -15,4 +15,8 @@ of a later stage arrived first. So a notice also has the eight lowest ids; all o
 possibly expired dependency was requeued, the stage's requeue waits in a setting until another notice or a version reopens the dependency.
 If none does, the stage stays finished, as it does when the ledger lacks its blocker, and can be requeued again.
 
+**Still open,** as `restore-loses-stage-requeue`. A stage that waited for a task which was submitted after the backup has no correct live state. That task's spec was only on the servers.
+Without a blocker the stage would start before its dependency, and behind the backup's task of that name it is rejected again, or revives that task, which was this bug.
+`TestRestoreKeepsTheRequeueOfAStageWhoseDependencyIsLost` is the expected failure. A blocker by request ID, which a later submission would satisfy, was not attempted.
+
 **Tests.** `TestRestoreDoesNotRequeueADependencyWhoseRequestIDWasReused` and `TestRestoreReopensAnExpiredDependencyOnlyIfItWasRequeued`.

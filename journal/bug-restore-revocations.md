@@ -14,4 +14,9 @@ returns it with each check of its credentials. A code that is keyed by the autho
 checks as soon as it sees a restore, and a renewal keeps a certificate's generation, so a revoked node gains nothing by being first. A revocation that no
 node had learned, which takes up to a minute, is lost.
 
+**Still open,** as `restore-revives-revoked-node`: until another node has returned the list, the revoked one is accepted. No rule can refuse only that node. Take two histories that differ in one
+revocation after the backup. The backup is the same, and so is all that the node has to show. A server that has heard from nobody else acts alike in both.
+It could refuse every earlier certificate, but then each agent must join again before the restore can finish. To wait for a second node is no proof either: that may be revoked too, or have an older list, and a cluster may have only one.
+`TestRestoredServerRefusesARevokedNodeThatConnectsFirst` is the expected failure.
+
 **Test.** `TestAutomaticChangesAfterARestoreDoNotOvertakeASurvivingDirectory`, `TestRestoredServerAdoptsOnlyAuthenticRevocationsOfEarlierCertificates` and `TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation`.

@@ -12,6 +12,9 @@ const (
 	RestoreReportKey = "restore/report"
 	// RestoreListPrefix precedes a sequence. The value is a umbrav1.RestoreReport with a part of the lists of tasks.
 	RestoreListPrefix = "restore/lists/"
+	// NewDiskPrefix precedes the name of a cell that has registered, during the reconciliation, with a disk that the ledger lacked.
+	// The value says, as "true" or "false", whether the cell had another.
+	NewDiskPrefix = "restore/new-disks/"
 	// ReconcilingKey exists while the cells' disks may be ahead of the ledger.
 	ReconcilingKey = "restore/reconciling"
 )

@@ -80,6 +80,9 @@ func TestRestoreKeepsTheCheckpointBehindAVersionWithOneCopy(t *testing.T) {
 	for _, addedOutputCount := range []uint64{0, 1} {
 		s, task := newRestoredShard(t, 1)
 		s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredCheckpoint(task, 1, 2, 1+addedOutputCount))
+		for _, cell := range restoredCells[1 : 1+2*addedOutputCount] { // Their fetches have failed.
+			s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{newStoredCheckpoint(task, 1, 1, 1)}})
+		}
 		expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).Content.Sequence, 2-addedOutputCount)
 
 		s.register(restoredCells[0], &pb.Agent{DiskId: 2, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})

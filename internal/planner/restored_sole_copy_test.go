@@ -1,27 +1,81 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
+
+// completeResultFetches repeats the inventory of each cell that is to fetch a version of task, with that one of versions and the first.
+func (s *testShard) completeResultFetches(task *pb.Task, versions ...*pb.StoredVersion) {
+	s.Helper()
+	for _, replica := range s.state.Object(task.Id).GetReplicas() {
+		for _, version := range versions {
+			if replica.FetchingResult != nil && ledger.CompareVersions(replica.FetchingResult, version.Checkpoint.Content) == 0 {
+				s.sendInventory(replica.Cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{versions[0], version}})
+			}
+		}
+	}
+}
 
 func TestRestoreKeepsOutputsOfACheckpointThatLostTwoHolders(t *testing.T) {
 	s, task := newRestoredShard(t, 1)
 	// Sequence 2 is acknowledged. Its only remaining holder did not learn of that, and neither did the former holders.
-	for index, sequences := range [][]uint64{{1, 2}, {1}, {1}} {
-		inventory := &pb.InventoryReport{}
-		for _, sequence := range sequences {
-			inventory.Versions = append(inventory.Versions, newStoredCheckpoint(task, 1, sequence, sequence))
-		}
-		s.sendInventory(restoredCells[index], inventory)
-	}
+	earlier, later := newStoredCheckpoint(task, 1, 1, 1), newStoredCheckpoint(task, 1, 2, 2)
 
-	var violation error
-	if outputCount := s.tasks["job"].Checkpoint.GetOutputCount(); outputCount != 2 {
-		violation = fmt.Errorf("output_count = %d, expected 2", outputCount)
+	s.sendInventories(earlier, later)
+	s.completeResultFetches(task, earlier, later)
+
+	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
+	expectEqual(t, "the version has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id).Replicas, ""), true)
+}
+
+func TestRestoreAdoptsAnUncopiedVersionIfTwoDisksAreLost(t *testing.T) {
+	for _, replacedCells := range [][]string{{"p3-c0"}, {"p3-c0", "p4-c0"}} {
+		s := newTestShard(t, 5, 1)
+		task := s.submit("job", 100, minute, 10*hour, asProgram)
+		s.restore(minute)
+		for index, cell := range replacedCells {
+			s.register(cell, &pb.Agent{DiskId: uint64(100 + index), BootId: 1})
+			s.sendInventory(cell, &pb.InventoryReport{})
+		}
+
+		// Either p4-c0 is dead, or the copy does not complete.
+		s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredCheckpoint(task, 1, 2, 2))
+		s.execute(newFinishCommand(true))
+
+		expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
+		expectEqual(t, "a setting remains", s.state.Setting(ledger.NewDiskPrefix+"p3-c0") != nil, false)
 	}
-	require.ExpectedFailure(t, "restore-discards-last-copy", violation)
+}
+
+func TestRestoreRerunsAFailedJobOnlyIfThePlannerWouldHave(t *testing.T) {
+	for name, test := range map[string]struct {
+		maxAttempts                 uint32
+		suspectsCell, hasCheckpoint bool
+		expected                    pb.Status
+	}{
+		"last attempt":                      {1, false, true, pb.Status_STATUS_FAILED},
+		"attempt left":                      {2, false, true, pb.Status_STATUS_PENDING},
+		"suspected cell":                    {1, true, true, pb.Status_STATUS_PENDING},
+		"suspected cell without checkpoint": {1, true, false, pb.Status_STATUS_PENDING},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, task := newRestoredShard(t, test.maxAttempts)
+			var checkpoint *pb.StoredVersion
+			result := newStoredResult(task, 1, 2, 0, &pb.StoredExit{ExitCode: 3, SuspectsCell: test.suspectsCell})
+			if test.hasCheckpoint {
+				checkpoint = newStoredCheckpoint(task, 1, 1, 0)
+				result.Checkpoint.Content.StateTree = checkpoint.Checkpoint.Content.StateTree
+			}
+
+			s.sendInventories(checkpoint, result)
+			if test.hasCheckpoint {
+				s.completeResultFetches(task, checkpoint, result)
+			}
+
+			s.expectStatus("job", test.expected)
+		})
+	}
 }

@@ -11,10 +11,10 @@ const (
 	resultFetchDelay = 1_000
 )
 
-// hasFencedResult reports whether a restore has fenced a program that had succeeded, and the inventory waits for the capture of its result.
+// hasFencedResult reports whether a restore has fenced a program that had exited, and the inventory waits for the capture of its result.
 func (c *Cell) hasFencedResult(j *job) bool {
 	return c.inventory.state == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE && j.phase == phaseExited && !c.isCurrent(j) &&
-		j.commit != nil && !j.commit.isCaptured && j.origin.Spec.Exec != nil && j.exit.ExitCode == 0 && j.exit.Failure == "" && j.retry.failureCount == 0
+		j.commit != nil && !j.commit.isCaptured && j.origin.Spec.Exec != nil && j.hasEnded && j.retry.failureCount == 0
 }
 
 // captureFencedResult begins that capture, for which the schedule may have neither the task nor its object.

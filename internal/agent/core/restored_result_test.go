@@ -40,6 +40,26 @@ func TestInventoryFollowsTheCaptureOfAFencedResult(t *testing.T) {
 	}
 }
 
+func TestInventoryFollowsTheCaptureOfAFencedFailure(t *testing.T) {
+	task := newTask(1, 100*watt, hour)
+	task.Spec.Exec = &umbrav1.ExecJob{}
+	h := newHarness(t, task, newObject(1, nil))
+	h.complete(core.OperationStart, core.Result{})
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Code: 3})
+	h.cell.Advance(h.now)
+	h = newDisconnectedHarness(t, core.Config{ExitedPrograms: []*core.ExitedProgram{h.findOperation(core.OperationCapture).ExitedProgram}})
+	h.cell.SetSensorLost(false)
+
+	h.connect(inventoryRequest)
+
+	h.expectNoOperation(core.OperationList)
+	if capture := h.complete(core.OperationCapture, core.Result{Content: newContent(1, 2)}); !capture.HasFailed || capture.Exit.GetExitCode() != 3 {
+		t.Errorf("capture = %+v, expected that of a failure with exit_code=3", capture)
+	}
+	h.complete(core.OperationStop, core.Result{})
+	h.complete(core.OperationList, core.Result{})
+}
+
 func TestInventoryFollowsTheFetchOfARequestedResult(t *testing.T) {
 	for status, fetchCount := range map[core.Status]int{core.StatusOK: 1, core.StatusLost: 5} {
 		object := newObject(1, nil)

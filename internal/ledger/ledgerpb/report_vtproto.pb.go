@@ -1748,6 +1748,16 @@ func (m *StoredExit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectsCell {
+		i--
+		if m.SuspectsCell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ExitedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExitedAt))
 		i--
@@ -2490,6 +2500,9 @@ func (m *StoredExit) SizeVT() (n int) {
 	}
 	if m.ExitedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExitedAt))
+	}
+	if m.SuspectsCell {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6468,6 +6481,26 @@ func (m *StoredExit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectsCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspectsCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,15 +48,18 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
+	transaction := m.committer.NewTransaction(now)
 	if previous == nil || previous.DiskId != agent.GetDiskId() {
 		record.Incarnation++
 		record.Quarantine = nil
+		if m.state.IsReconciling() {
+			transaction.Settings = []*ledgerpb.Setting{{Key: ledger.NewDiskPrefix + record.Name, Value: strconv.AppendBool(nil, previous != nil), Revision: transaction.Sequence}}
+		}
 	}
 	record.Agent = agent
 	if !isFencedForDisk(record) {
 		record.Liveness = ledgerpb.Liveness_LIVENESS_CONNECTED
 	}
-	transaction := m.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if previous != nil && previous.BootId != record.Agent.GetBootId() {
 		m.recordReplacement(record, previous)

@@ -70,7 +70,7 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 		return false
 	}
 	candidates, final := m.listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
-	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates) == final
+	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates, m.countUnlistedDisks) == final
 }
 
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
@@ -99,7 +99,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	if len(candidates) == 0 {
 		return nil
 	}
-	chosen := m.chooseCheckpoint(old, candidates)
+	chosen := m.chooseCheckpoint(old, candidates, m.countUnlistedDisks)
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, task)
 	object := m.IncludeObject(transaction, task)
@@ -179,7 +179,9 @@ func isFailure(exit *ledgerpb.StoredExit) bool {
 
 // wasRetried reports whether result cannot have been acknowledged, and the task has another attempt. earlier holds the versions before it.
 func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
-	if result.Exit != nil && !isFailure(result.Exit) || task.FailedAttempts+1 >= task.Spec.MaxAttempts {
+	// A failure that its cell may have caused uses no attempt, and is reported only after its copy.
+	isUncounted := result.Exit.GetSuspectsCell() && len(result.Holders) == 1
+	if result.Exit != nil && !isFailure(result.Exit) || task.FailedAttempts+1 >= task.Spec.MaxAttempts && !isUncounted {
 		return false
 	}
 	if slices.ContainsFunc(earlier, func(other *ledgerpb.ListedVersion) bool {
@@ -191,7 +193,7 @@ func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*
 	stored := result.Checkpoint
 	maxAttemptCount := uint64(task.FailedAttempts) + 1 + (stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2
 	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
-	return result.Exit != nil && !hasCheckpoint && maxAttemptCount < uint64(task.Spec.MaxAttempts) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
+	return result.Exit != nil && !hasCheckpoint && (isUncounted || maxAttemptCount < uint64(task.Spec.MaxAttempts)) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
 }
 
 func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
@@ -202,11 +204,12 @@ func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
 
 // chooseCheckpoint returns the newest of candidates, or an earlier one that has more copies and lacks no committed
 // output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
-func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) *ledgerpb.ListedVersion {
+// countUnlistedDisks returns the number of copies that an acknowledged version may have lost.
+func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func() uint64) *ledgerpb.ListedVersion {
 	countCopies := func(version *ledgerpb.ListedVersion) int { return min(len(version.Holders), ledger.RequiredCopies) }
 	chosen := candidates[len(candidates)-1]
 	for _, earlier := range slices.Backward(candidates) {
-		if countCopies(earlier) > countCopies(chosen) && (m.isUnacknowledged(chosen, earlier) || m.canBePoint(chosen, earlier.Checkpoint)) {
+		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks()) || m.canBePoint(chosen, earlier.Checkpoint)) {
 			chosen = earlier
 		}
 	}
@@ -217,14 +220,19 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 	return chosen
 }
 
-// isUnacknowledged reports whether the inventories show that version has not replaced earlier. A holder of both may
-// only have missed the news, so version must also lack copies if one disk, or each without an inventory, had one.
-func (m *Manager) isUnacknowledged(version, earlier *ledgerpb.ListedVersion) bool {
-	unlistedDiskCount := uint64(1)
-	if m.state.Setting(copyingResultsKey) == nil {
-		unlistedDiskCount = max(1, m.countCellsWithoutInventory(""))
-	}
+// isUnacknowledged reports whether the inventories show that version has not replaced earlier. A holder of both
+// may only have missed the news, so version must also lack copies if each of unlistedDiskCount disks had one.
+func isUnacknowledged(version, earlier *ledgerpb.ListedVersion, unlistedDiskCount uint64) bool {
 	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+unlistedDiskCount < ledger.RequiredCopies
+}
+
+// countUnlistedDisks counts the cells without an inventory, and those whose disk may have been replaced. It returns at least 1.
+func (m *Manager) countUnlistedDisks() uint64 {
+	count := uint64(len(listSettings(m.state, ledger.NewDiskPrefix)))
+	if m.state.Setting(copyingResultsKey) == nil {
+		count += m.countCellsWithoutInventory("")
+	}
+	return max(1, count)
 }
 
 // canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.

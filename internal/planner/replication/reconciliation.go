@@ -261,7 +261,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, backupSequenceKey, keptSequencesPrefix),
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, ledger.NewDiskPrefix, backupSequenceKey, keptSequencesPrefix),
 		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
 	resumeExpiry(m.state, transaction, report.RestoreTime.AsTime().UnixMilli())
 	for cell := range m.state.Cells("") {

@@ -10,8 +10,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// A restored task does not adopt a result that has fewer copies than its checkpoint. So that a job which has
-// succeeded need not run again, the checkpoint's holders are asked, once, to fetch the result and repeat their inventories.
+// A restored task does not adopt a result, or a version with new outputs, that has fewer copies than its checkpoint. So that no such
+// version is discarded, the checkpoint's holders are asked, once, to fetch it and repeat their inventories. Both kinds are called results here.
 
 // requestResultCopies makes those requests, and returns the cells that have got one.
 func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
@@ -45,14 +45,19 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 	return slices.Compact(fetchingCells), nil
 }
 
-// findUncopiedResult returns the successful result that the task would discard, and the holders of its checkpoint
+// findUncopiedResult returns the newest version if it is one that the task would discard, and the holders of its checkpoint
 // that lack it. It returns no holders if a cell that the copy needs is disconnected or has no storage.
 func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (*ledgerpb.ListedVersion, []*ledgerpb.Replica) {
-	candidates, result := m.listCandidates(task, m.listHeldVersions(task, listed))
-	if result.GetExit() == nil || isFailure(result.Exit) {
+	candidates, final := m.listCandidates(task, m.listHeldVersions(task, listed))
+	if len(candidates) == 0 || final != nil && final.Exit == nil {
 		return nil, nil
 	}
-	chosen, object := m.chooseCheckpoint(task, candidates), m.editObject(0, task)
+	// A copy is better than the adoption of a single one, however many disks were replaced.
+	result, chosen := candidates[len(candidates)-1], m.chooseCheckpoint(task, candidates, func() uint64 { return 1 })
+	if result == chosen || m.canBePoint(result, chosen.GetCheckpoint()) {
+		return nil, nil
+	}
+	object := m.editObject(0, task)
 	isUnusable := func(holder *ledgerpb.Replica) bool {
 		return !lifecycle.IsConnected(m.state, holder.Cell) ||
 			ledger.FindReplica(object, holder.Cell) == nil && object.ReservedBytes > m.state.Cell(holder.Cell).GetVacancy().Storage
