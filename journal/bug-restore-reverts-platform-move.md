@@ -9,12 +9,19 @@ After a restart they joined shard 0, which deleted the only copies of a finished
 
 **Fix.** An agent also reports when its shard last accepted it, and saves that time in `history-v1`. If it lies between that shard's backup and a restore
 from the backup alone, the agent knows more than the directory, and the platform gets its shard. Any other time shows a stale agent, which cannot undo an operator's move.
-An agent that has been stopped since the move cannot revert it once another has sent its inventory.
+An agent that has been stopped since the move cannot revert it, because [the latest time wins](bug-cell-stays-in-former-shard.md).
 After `finish`, the platform moves only if none of its cells has had an agent in the present shard.
 
-**Cost.** Two protocol fields. The former shard still has the cells' records, so the restore needs `finish --force`.
+**Cost.** Two protocol fields. The former shard still awaits the cells, so the restore needs `finish --force`.
 
-**Still open,** as `restore-reverts-platform-move`. If no agent of the platform names a shard, nothing shows the move; to refuse every such agent would block each restore with agents of an earlier release.
-Agents that return only after `finish` do not move it either.
+**Second fix.** Agents of an earlier release, and any that has lost the file, name no shard, so their copies were still deleted. But a cell deletes other shards' data when it
+joins one, so its inventory shows its last shard. For such an agent, the server looks up the first 16 versions of the inventory. If only another reconciling shard has one of those tasks, the platform moves there.
+A cell that was stopped before an earlier move has such data too. So the cell must have had an agent in the backup's shard, unless no cell of the platform had.
+That costs one read of up to every shard for each inventory, which waits for a shard that is down. An agent of an earlier release must be restarted to follow.
 
-**Tests.** `TestPlatformThatMovedAfterTheBackupReturnsToItsShard`, `TestAgentThatMissedAMoveDoesNotRevertItDuringARestore` and `TestHistoryOutlastsARestart`. `TestMovedPlatformReturnsToItsShardIfItsAgentNamesNone` is the expected failure.
+**Still open,** as `restore-reverts-platform-move`. If no agent names a shard, and none holds a version of a task in the backup, the servers get the same messages as for a platform that has
+not moved; to refuse those would block each restore with agents of an earlier release. An artifact shows nothing, since several shards may have it under one id.
+Agents that return only after `finish` do not move it either; both shards would delete their copies by then.
+
+**Tests.** `TestPlatformThatMovedAfterTheBackupReturnsToItsShard`, `TestAgentThatMissedAMoveDoesNotRevertItDuringARestore`, `TestHistoryOutlastsARestart`,
+`TestInventoryWithAnotherShardsTaskShowsALostMove` and `TestAgentThatJoinedTheFormerShardFollowsItsPlatform`. `TestMovedPlatformReturnsToItsShardIfItsAgentNamesNone` is the expected failure.

@@ -59,16 +59,25 @@ func (s *platformAssigner) restorePlatform(ctx context.Context, platform string,
 // classifyRegistration reports whether the shard of previous is reconciling, and whether previous lies between its backup and a restore from the backup alone.
 // An agent that has registered since the restore, or not since the backup, knows no move that current lacks.
 func (s *platformAssigner) classifyRegistration(ctx context.Context, current *directory.View, previous router.PreviousShard) (isReconciling, isLost bool, err error) {
-	setting, err := s.shards.ReadSetting(ctx, previous.ID, ledger.RestoreReportKey)
-	if len(setting.GetValue()) == 0 {
+	report, err := s.readRestoreSummary(ctx, previous.ID)
+	if report == nil {
 		return false, false, err
-	}
-	report := &umbrav1.RestoreReport{}
-	if err := proto.Unmarshal(setting.Value, report); err != nil {
-		return false, false, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", previous.ID, err)
 	}
 	registeredAt := time.UnixMilli(previous.RegisteredAt)
 	return report.FinishTime == nil, registeredAt.After(report.BackupTime.AsTime()) && registeredAt.Before(report.RestoreTime.AsTime()) && current.MayLackChangesAt(registeredAt), nil
+}
+
+// readRestoreSummary returns the report of the shard's last restore without its lists, or nil if it has had none.
+func (s *directoryCache) readRestoreSummary(ctx context.Context, shardID uint32) (*umbrav1.RestoreReport, error) {
+	setting, err := s.shards.ReadSetting(ctx, shardID, ledger.RestoreReportKey)
+	if len(setting.GetValue()) == 0 {
+		return nil, err
+	}
+	report := &umbrav1.RestoreReport{}
+	if err := proto.Unmarshal(setting.Value, report); err != nil {
+		return nil, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", shardID, err)
+	}
+	return report, nil
 }
 
 // checkPlatformHasNotMoved returns shard.ErrPlatformMoved if the agent of a session with previous should join the platform's present shard.

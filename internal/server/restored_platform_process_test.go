@@ -12,6 +12,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -20,10 +21,10 @@ import (
 
 func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 	t.Parallel()
-	for _, history := range []string{"wiped", "stale"} {
+	for _, history := range []string{"wiped", "stale", "deleted on both"} {
 		t.Run(history, func(t *testing.T) {
 			t.Parallel()
-			shape := devcluster.NewShape(3, 2)
+			shape := devcluster.NewShape(4, 2)
 			shape.ServerCount, shape.ShardCount = 1, 2
 			c, ctx := clustertest.Start(t, shape), t.Context()
 			server, first, second := c.FindProcess("server-0"), c.FindProcess("p2-c0"), c.FindProcess("p2-c1")
@@ -34,6 +35,10 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 					return found.GetIncarnation() > 0 && found.Shard == shard && found.State != umbrav1.CellState_CELL_STATE_UNREACHABLE && found.State != umbrav1.CellState_CELL_STATE_LOST
 				})
 			}
+			spec := newTestSpec(10, "p1")
+			spec.Duration, spec.StateBytes = durationpb.New(time.Millisecond), 1024
+			require.Value(c.Tenant.Submit(ctx, "job", spec))
+			waitForState(t, c.Tenant, "job", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 			backupPath := filepath.Join(t.TempDir(), "ledger.backup")
 			require.Value(c.RunCommand(t, "backup", "create", backupPath))
 
@@ -46,15 +51,15 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			require.Value(c.RunCommand(t, "cluster", "add-platform", "p2", "--shard", "1"))
 			require.NoError(t, c.FindProcess("simulator").Start(ctx))
 			require.NoError(t, second.Start(ctx))
-			// The success shows that the agent has got a schedule from shard 1.
-			spec := newTestSpec(10, "p2")
-			spec.Duration = durationpb.New(time.Millisecond)
-			require.WaitUntil(t, "shard 1 has the platform's limits", func() bool {
-				response, _ := c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p2-c1"})
-				return response.GetCell().GetPowerLimitWatts() > 0
+			require.Value(c.RunCommand(t, "cluster", "drain-platform", "p3"))
+			require.WaitUntil(t, "p2-c1 has a copy of the result", func() bool {
+				store := checkpoint.NewStore(filepath.Join(second.DataDirectory, "cells", "p2-c1", "store"))
+				ids, _ := store.ListObjects()
+				return slices.ContainsFunc(ids, func(id checkpoint.ObjectID) bool {
+					snapshots, _ := store.ListSnapshots(id)
+					return len(snapshots) > 0
+				})
 			})
-			require.Value(c.Tenant.Submit(ctx, "job", spec))
-			waitForState(t, c.Tenant, "job", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 			second.Stop()
 
 			server.Kill()
@@ -64,8 +69,12 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			require.Value(c.RunCommand(t, "backup", "restore", backupPath, "--name", server.Name, "--credentials-dir", credentialsDirectory, "--data-dir", server.DataDirectory))
 			require.NoError(t, server.Start(ctx))
 			operator := c.Operator.WithToken(require.Value(require.Value(provision.OpenCluster(credentialsDirectory)).IssueToken(auth.RoleOperator, "rescue")))
-			if history == "wiped" {
+			switch history {
+			case "wiped":
 				require.NoError(t, os.RemoveAll(first.DataDirectory))
+			case "deleted on both":
+				require.NoError(t, os.Remove(filepath.Join(first.DataDirectory, "history-v1")))
+				require.NoError(t, os.Remove(filepath.Join(second.DataDirectory, "history-v1")))
 			}
 			require.NoError(t, first.Start(ctx))
 			waitUntilConnected(operator, "p2-c0", 0)
@@ -75,8 +84,8 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			waitUntilConnected(operator, "p2-c1", 1)
 			waitUntilConnected(operator, "p2-c0", 1)
 			require.Value(umbrav1.NewBackupServiceClient(operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
-			if cells := collectAll(operator.ListCells(ctx, "")); len(cells) != 6 {
-				t.Errorf("cells = %v, expected 6", cells)
+			if cells := collectAll(operator.ListCells(ctx, "")); len(cells) != 8 {
+				t.Errorf("cells = %v, expected 8", cells)
 			}
 		})
 	}

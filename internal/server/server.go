@@ -216,6 +216,7 @@ func open(config Config) (*Server, error) {
 		FindAddress:       func(name string) string { return s.loadView().FindServer(name).GetAddress() },
 		AuthorizeAgent:    s.authorizeAgent,
 		IsOwnedElsewhere:  func(platform string, shard uint32) bool { return s.loadView().IsOwnedElsewhere(platform, shard) },
+		InspectInventory:  cache.restorePlatformFromInventory,
 		DelegateAgent:     delegateAgent,
 		OpenScheduledTask: s.openScheduledTask,
 		PaceCall:          func() { s.gateway.PaceCall() },

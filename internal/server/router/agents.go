@@ -99,6 +99,9 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 			schedules.specs = &agentpb.SpecCache{}
 		}
 		owned := &ownedStream{SessionStream: schedules, shardID: shardID, isOwnedElsewhere: s.router.config.IsOwnedElsewhere}
+		if registeredAt == 0 {
+			owned.inspectInventory = s.router.config.InspectInventory
+		}
 		err := replica.ServeSession(owned, first, func(registration *ledgerpb.Registration) error {
 			err := s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt}, registration)
 			if err == nil {

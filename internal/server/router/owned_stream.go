@@ -1,6 +1,8 @@
 package router
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -8,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
@@ -17,6 +20,8 @@ type ownedStream struct {
 	shardID uint32
 	// isOwnedElsewhere is Config.IsOwnedElsewhere.
 	isOwnedElsewhere func(platform string, shardID uint32) bool
+	// inspectInventory is Config.InspectInventory, or nil.
+	inspectInventory func(ctx context.Context, shardID uint32, cell string, inventory *ledgerpb.InventoryReport) error
 
 	mutex     sync.Mutex
 	platforms []string
@@ -30,7 +35,28 @@ func (s *ownedStream) addPlatform(platform string) {
 	}
 }
 
+func (s *ownedStream) RecvMsg(message any) error {
+	if err := s.SessionStream.RecvMsg(message); err != nil || s.inspectInventory == nil {
+		return err
+	}
+	for _, numbered := range message.(*agentpb.SessionRequest).Reports {
+		if inventory := numbered.Report.GetInventory(); inventory != nil {
+			if err := cmp.Or(s.inspectInventory(s.Context(), s.shardID, numbered.Report.Cell, inventory), s.checkOwnership()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *ownedStream) Send(response *agentpb.SessionResponse) error {
+	if err := s.checkOwnership(); err != nil {
+		return err
+	}
+	return s.SessionStream.Send(response)
+}
+
+func (s *ownedStream) checkOwnership() error {
 	s.mutex.Lock()
 	platforms := s.platforms
 	s.mutex.Unlock()
@@ -39,5 +65,5 @@ func (s *ownedStream) Send(response *agentpb.SessionResponse) error {
 			return status.Errorf(codes.Aborted, "platform=%q has left shard %d", platform, s.shardID)
 		}
 	}
-	return s.SessionStream.Send(response)
+	return nil
 }

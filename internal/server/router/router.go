@@ -35,6 +35,8 @@ type Config struct {
 	AuthorizeAgent func(ctx context.Context, cell, platform string, previousShard *PreviousShard) (shardID uint32, err error)
 	// IsOwnedElsewhere reports whether the platform belongs to another shard, which ends the sessions of its cells with shardID.
 	IsOwnedElsewhere func(platform string, shardID uint32) bool
+	// InspectInventory precedes each part of an inventory for shardID from an agent without a registration time. An error ends the session.
+	InspectInventory func(ctx context.Context, shardID uint32, cell string, inventory *ledgerpb.InventoryReport) error
 	// DelegateAgent returns the context of a call to another server on behalf of the peer of ctx. Without it, no session is relayed.
 	DelegateAgent func(ctx context.Context) context.Context
 	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.
