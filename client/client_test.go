@@ -35,6 +35,7 @@ type fakeServer struct {
 	isCurrent bool
 	// isPaused makes SubmitTasks answer nothing.
 	isPaused   bool
+	backups    umbrav1.BackupServiceServer
 	submitTask func(*umbrav1.SubmitTaskRequest) error
 	watch      func(cursor string, send func(revision uint64, state umbrav1.TaskState)) error
 }
@@ -74,6 +75,9 @@ func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 		}
 		server := grpc.NewServer()
 		umbrav1.RegisterTaskServiceServer(server, fake)
+		if fake.backups != nil {
+			umbrav1.RegisterBackupServiceServer(server, fake.backups)
+		}
 		if fake.isCurrent {
 			umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
 		}

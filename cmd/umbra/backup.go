@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -36,7 +35,7 @@ func newBackupCreateCommand() *cobra.Command {
 				return err
 			}
 			defer func() { _ = partial.Cleanup() }()
-			if err := downloadBackup(command, cluster, partial); err != nil {
+			if err := cluster.DownloadBackup(command.Context(), partial.File); err != nil {
 				return err
 			}
 			summaries, err := verifyBackup(partial.Name())
@@ -47,20 +46,6 @@ func newBackupCreateCommand() *cobra.Command {
 			return printBackupSummaries(command, summaries, err)
 		}),
 	}
-}
-
-func downloadBackup(command *cobra.Command, cluster *connection, destination io.Writer) error {
-	stream, err := umbrav1.NewBackupServiceClient(cluster).CreateBackup(command.Context(), &umbrav1.CreateBackupRequest{})
-	for err == nil {
-		var response *umbrav1.CreateBackupResponse
-		response, err = stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			_, err = destination.Write(response.Data)
-		}
-	}
-	return err
 }
 
 func newBackupVerifyCommand() *cobra.Command {
