@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ import (
 
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.
 const developmentTenant = "example"
+
+// tenantCheckTimeout bounds requireTenant, which needs every shard although the command may need only one.
+const tenantCheckTimeout = 5 * time.Second
 
 // newClientGroup is newGroup with --config and --json for every subcommand.
 func newClientGroup(name, summary, example string, subcommands ...*cobra.Command) *cobra.Command {
@@ -137,6 +141,8 @@ func (c *connection) requireTenant(ctx context.Context, name string) error {
 	if name == "" || c.isTenant || c.config.TenantTokens[name] != "" {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, tenantCheckTimeout)
+	defer cancel()
 	// The command itself reports any other failure.
 	if response, _ := c.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{Tenant: name}); response.GetUnknown() {
 		return status.Errorf(codes.NotFound, "tenant %q does not exist: it has no token, quota or task; 'umbra tenant create' makes one", name)
