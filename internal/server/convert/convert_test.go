@@ -54,6 +54,7 @@ func TestToLedgerSpecNamesTheInvalidField(t *testing.T) {
 		{"duration", func(s *spec) { s.Duration = durationpb.New(-time.Second) }},
 		{"duration", func(s *spec) { s.Duration = &durationpb.Duration{Seconds: math.MaxInt64} }},
 		{"max_duration", func(s *spec) { s.MaxDuration = durationpb.New(time.Second) }},
+		{"max_duration", func(s *spec) { s.MaxDuration = durationpb.New(0) }},
 		{"deadline", func(s *spec) { s.Deadline = nil }},
 		{"deadline", func(s *spec) { s.Deadline.Seconds = math.MaxInt64 }},
 		{"priority", func(s *spec) { s.Priority = 9 }},

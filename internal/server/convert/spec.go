@@ -85,7 +85,7 @@ func (c *Checker) convertTimes(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec)
 	maxDuration := c.ConvertDuration("spec.max_duration", spec.MaxDuration, MaxDuration)
 	converted.MaxDuration = cmp.Or(maxDuration, converted.Duration)
 	converted.MayOverrun = maxDuration == 0 && spec.GetExec() != nil
-	if converted.MaxDuration < converted.Duration {
+	if spec.MaxDuration != nil && maxDuration < converted.Duration {
 		c.Fail("spec.max_duration", "is %s, which is less than duration=%s", spec.MaxDuration.AsDuration(), spec.Duration.AsDuration())
 	}
 	if float64(max(converted.Power, converted.Heat))*float64(converted.MaxDuration) > maxWork {
