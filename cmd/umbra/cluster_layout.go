@@ -114,7 +114,7 @@ func newDrainPlatformCommand() *cobra.Command {
 		Example: "  umbra cluster drain-platform p3\n  umbra cell list --platform p3",
 	}
 	request := &umbrav1.DrainPlatformRequest{}
-	command.Flags().BoolVar(&request.Restore, "restore", false, "return the cells to service instead")
+	command.Flags().BoolVar(&request.Restore, "restore", false, "return every cell to service instead, also one that was cordoned or drained on its own")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		request.Platform = arguments[0]
 		response, err := cluster.Cluster.DrainPlatform(command.Context(), request)
