@@ -157,6 +157,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
 | Avoided cells kept a job on a cell in maintenance | [bug-avoided-cells-strand-job](bug-avoided-cells-strand-job.md) |
+| A short outage failed a backup | [bug-backup-create-does-not-retry](bug-backup-create-does-not-retry.md) |
 | A backup from a reconciliation was restored wrongly | [bug-backup-in-reconciliation](bug-backup-in-reconciliation.md) |
 | A backup lacked a sealing key | [bug-backup-sealing-key](bug-backup-sealing-key.md) |
 | One undecodable request failed its neighbors | [bug-bad-request-fails-batch](bug-bad-request-fails-batch.md) |
@@ -436,6 +437,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job that waited for quota stayed on a drained cell | [bug-suspended-job-blocks-drain](bug-suspended-job-blocks-drain.md) |
 | Task inputs took ten times the memory that the quota counted | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
+| An operator's command waited for an unrelated dead shard | [bug-tenant-check-waits-for-dead-shard](bug-tenant-check-waits-for-dead-shard.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
 | A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
 | A task read an input that was damaged in transit | [bug-unchecked-reads](bug-unchecked-reads.md) |
@@ -465,3 +467,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A task file's 2.0 was not a whole number | [bug-whole-number-refused](bug-whole-number-refused.md) |
 | Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |
 | A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |
+| A max_duration of 0 meant no limit | [bug-zero-max-duration](bug-zero-max-duration.md) |
