@@ -105,3 +105,25 @@ func TestDegradedCellKeepsLogsOfTaskCancelledBeforeItsHandoffIsAcknowledged(t *t
 		t.Errorf("object = %v, expected the logs on p0-c0", object)
 	}
 }
+
+// The agents know no recovery points, so the handoff cannot commit as one.
+func TestMoveWhoseChainHasBecomeTooShortIsRepeatedWithAFullChain(t *testing.T) {
+	d := newDataPlane(t, 2, 1)
+	id := d.submit("p0-c0")
+	d.publish("p0-c0", true)
+	d.register("p2-c0", 1, 1)
+	d.publish("p2-c0", false)
+	d.register("p3-c0", 1, 1)
+	d.publish("p3-c0", false)
+	if chain := d.state.Task(id).Move.GetChain(); len(chain) != 1 {
+		t.Fatalf("chain = %v, expected the one cell that existed at the start of the move", chain)
+	}
+
+	d.checkpoint(id)
+	d.advance(5 * second)
+	d.checkpoint(id)
+
+	if task := d.state.Task(id); task.MoveCount != 1 || len(task.Checkpoint.GetHolders()) != ledger.RequiredCopies {
+		t.Errorf("task = %v, expected one move with an acknowledged checkpoint", task)
+	}
+}

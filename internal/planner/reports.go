@@ -170,7 +170,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	task.Usage = cmp.Or(report.Usage, task.Usage)
 	transaction := p.committer.NewTransaction(now, task)
 	if refusal := p.replicas.SaveVersion(transaction, task, report); refusal != nil {
-		return refusal
+		return cmp.Or(p.migrations.AbortMoveWithInsufficientChain(now, old, report, refusal.Refusal), refusal)
 	}
 	if report.MoveAttempt != 0 {
 		if refusal := p.migrations.TransferOwnership(transaction, task); refusal != nil {

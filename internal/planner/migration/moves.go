@@ -337,6 +337,18 @@ func (m *Manager) AbortMoveToUnschedulableCell(now int64, task *ledgerpb.Task) *
 	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
 }
 
+// AbortMoveWithInsufficientChain aborts the task's move if report, its handoff, lacks copies although the whole chain has verified it,
+// and otherwise returns nil. More cells are then healthy than when the chain was chosen, so the source would repeat the handoff indefinitely.
+func (m *Manager) AbortMoveWithInsufficientChain(now int64, task *ledgerpb.Task, report *ledgerpb.CheckpointReport, refusal ledgerpb.Refusal) *ledgerpb.Result {
+	lacksReceipt := func(name string) bool {
+		return !slices.ContainsFunc(report.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name })
+	}
+	if report.MoveAttempt == 0 || refusal != ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES || slices.ContainsFunc(task.Move.Chain, lacksReceipt) || lacksReceipt(task.Cell) {
+		return nil
+	}
+	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+}
+
 // AbortStaleHandoff aborts the move of a task for which lifecycle.IsHandoffTooStale holds, and lets it run in place.
 func (m *Manager) AbortStaleHandoff(now int64, task *ledgerpb.Task) *ledgerpb.Result {
 	m.moveRetryTimes[task.Id] = max(now, lifecycle.GetReservationEnd(task)) + moveRetryDelay
