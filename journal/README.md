@@ -415,6 +415,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A signal during a pause reached the wrong thread | [bug-signal-reaches-other-thread](bug-signal-reaches-other-thread.md) |
 | The end of a signalled instance counted as a fault | [bug-signalled-exit-counts-as-fault](bug-signalled-exit-counts-as-fault.md) |
 | On slow disks, a rival deposed the winner of an election | [bug-slow-disks-delay-election](bug-slow-disks-delay-election.md) |
+| A move whose chain had become too short kept its job paused | [bug-short-chain-pauses-job](bug-short-chain-pauses-job.md) |
 | On slow disks, a move repeated its rounds until the failing cell died | [bug-slow-disks-repeat-handoff](bug-slow-disks-repeat-handoff.md) |
 | A slow download filled a holder's disk | [bug-slow-download-keeps-packs](bug-slow-download-keeps-packs.md) |
 | A leader that hung twice got healthy cells fenced | [bug-slow-leader-fences-cells](bug-slow-leader-fences-cells.md) |

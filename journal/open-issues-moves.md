@@ -4,14 +4,16 @@ Each fix that was tried or considered breaks a stronger promise.
 
 ## A large handoff has one healthy copy
 
-`large-handoff-has-one-copy`. The attempt gave every move the full chain. The evaluator played six warnings on two platforms at true sizes, with seeds 301 and 302.
+`large-handoff-has-one-copy`. One attempt gave every move the full chain. Another let the other replicas fetch each handoff at once, instead of after the evacuation. The evaluator played six warnings on two platforms at true sizes, with seeds 301 and 302.
 
 | Chain | Jobs that lose nothing | Mean minutes lost |
 | --- | --- | --- |
 | The target alone | 100%, 100% | 0.3, 0.0 |
 | Full | 52%, 51% | 29.7, 27.6 |
+| The target alone, with immediate fetches | 91%, 93% | 7.2, 4.5 |
 
-It was not kept. The target usually needs a delta, and a further holder the whole state. Until that has crossed the backplanes, two healthy cells cannot have it, whatever the ledger says. A later transfer of the epoch
+Neither was kept. Both lose work in the announced failure alone, to guard against a second one, and immediate fetches still leave one healthy copy until they end.
+One more copy of a cell's 60 states is about 1.2 TB, which takes one backplane 16 minutes. The target usually needs a delta, and a further holder the whole state. Until that has crossed the backplanes, two healthy cells cannot have it, whatever the ledger says. A later transfer of the epoch
 only leaves the work on the cell that is expected to die. No acknowledged checkpoint or committed output depends on the single copy.
 
 ## A silent platform costs a deadline
