@@ -102,3 +102,16 @@ func TestOverrunsThatCannotSaveDoNotStopEachOtherInTurn(t *testing.T) {
 	s.expectStatus("second", pb.Status_STATUS_STARTED)
 	expectEqual(t, "epoch", s.tasks["second"].Epoch, 1)
 }
+
+func TestJobThatWasStoppedBeforeItsOverrunTakesTheQuotaOfAnOverrun(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("stopped", 800, minute, hour, mayOverrun, withoutSuspension, onPlatform("p1"))
+	s.submit("critical", 800, 2*second, hour, asCritical, mayOverrun, withoutSuspension, onPlatform("p0"))
+	s.expectDecision("stopped", deferred, "QUOTA_EXCEEDED")
+
+	s.advanceEndless("critical", 10*second)
+
+	expectEqual(t, "power of the stopped job", s.sumPower("stopped"), 800)
+	s.expectDecision("critical", deferred, "QUOTA_EXCEEDED")
+}

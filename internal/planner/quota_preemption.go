@@ -130,9 +130,9 @@ func (p *Planner) getHeldLimits(owner *tenant) quota {
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
 // of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
 func mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
-	// A stop can discard the work of an overrun. Two such jobs would otherwise stop each other in turn until their deadlines.
-	mayHaveLostOverrun := task.Spec.MayOverrun && task.Spec.ForbidSuspension && task.StartedAt != 0 && !mayOvertakeQuotaWaiters(task)
-	return !ledger.IsOverrunning(task) && !mayHaveLostOverrun && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
+	// A stop can discard the work of an overrun, which leaves only ExtraWork. Two such jobs would otherwise stop each other in turn until their deadlines.
+	hasLostOverrun := task.Spec.MayOverrun && task.ExtraWork > 0 && !mayOvertakeQuotaWaiters(task)
+	return !ledger.IsOverrunning(task) && !hasLostOverrun && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
 }
 
 // planQuotaPreemption returns how the tenant's other tasks yield their quota to task.
