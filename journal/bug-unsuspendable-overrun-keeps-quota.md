@@ -8,6 +8,6 @@
 
 **Fix.** An overrun is below every priority in the quota, as a holder and as a waiter. Any task takes its quota as a critical one does: after a trial placement, and a save. Each shard lists its first waiter with a placement, for which the escrow reclaims overruns on all shards.
 
-**Cost.** Up to 32 trial placements for each read of an account. An overrun that cannot save loses its work, as it does for load. Two of those then stopped each other in turn, so a job with `forbid_suspension` and no `max_duration` takes no quota after a stop for quota, and can expire behind another overrun.
+**Cost.** Up to 32 trial placements for each read of an account. An overrun that cannot save loses its work, as it does for load. Two of those then stopped each other in turn, so a job that was stopped in an overrun takes no quota, even if it must start afresh.
 
 **Tests.** `internal/planner/quota_overrun_victims_test.go` and `internal/server/quota/overrun_test.go`.
