@@ -2,6 +2,7 @@ package quota
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -31,6 +32,22 @@ func TestOutageLeavesTheOtherShardsWhatTheDeadOneCannotUse(t *testing.T) {
 
 		if actual := state.limitTotal(total, accounts[:2], listShards(2), bounds).RunningPower; actual != test.expected {
 			t.Errorf("%s: running_power=%d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestOutageForgetsItsBudgetsAfterAGapBetweenRounds(t *testing.T) {
+	for gap, expected := range map[time.Duration]int64{-time.Hour: 400, maxRoundGap + RoundInterval: 200} {
+		total, shards, bounds := &ledgerpb.Quota{RunningPower: 500}, listShards(2), make(usageBounds, 3)
+		var state outage
+		state.beginRound(shards)
+		state.limitTotal(total, []Account{newPowerAccount(200, 0), newPowerAccount(200, 0)}, shards, bounds)
+		state.lastRoundTime = time.Now().Add(-gap)
+
+		state.beginRound(shards)
+
+		if actual := state.limitTotal(total, []Account{newPowerAccount(100, 0), newPowerAccount(100, 0)}, shards, bounds).RunningPower; actual != expected {
+			t.Errorf("gap=%v: running_power=%d, expected %d", gap, actual, expected)
 		}
 	}
 }
