@@ -73,7 +73,7 @@ func (c *Cell) IsShedding() bool { return c.budget.granted != c.budget.demand }
 // updateDemand sets what the job's profile grants now, and wakes the job when that changes.
 func (c *Cell) updateDemand(j *job) {
 	var demand load
-	if j.phase == phaseRunning && !j.isPausedForMove() {
+	if j.phase == phaseRunning && !j.isPausedForMove() && !j.isHeldForMove() {
 		ledgerTime := c.getLedgerTime()
 		for _, segment := range j.task.Reservation {
 			if segment.End <= ledgerTime {

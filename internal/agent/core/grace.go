@@ -41,3 +41,9 @@ func (c *Cell) followGracePeriod(j *job) {
 
 // gracePollInterval bounds how long a move waits for a job that has lost its power.
 const gracePollInterval = 100
+
+// isHeldForMove reports whether the job has no power, and its move has begun without its stop signal. The job could not save
+// the work of a later grant. This includes an instance that starts while its move is pending, since its first grant follows.
+func (j *job) isHeldForMove() bool {
+	return j.move != nil && j.move.hasBegun() && j.task.Spec.StopSignal != "" && j.grace == nil && j.granted.power == 0
+}

@@ -68,3 +68,17 @@ func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
 	h.capture(core.PurposePrecopy)
 	h.expectSignalCount(0)
 }
+
+func TestJobGetsNoPowerDuringAMoveThatBeganWithoutItsSignal(t *testing.T) {
+	h := newHarness(t)
+	var reservation []*pb.Segment
+	task := h.startSignalledMove(func(task *pb.Task) { reservation, task.Reservation = task.Reservation, nil })
+	task.Reservation = reservation
+	h.put(task)
+	h.expectPower(0)
+
+	task.Move = nil
+	h.put(task)
+	h.expectPower(task.Spec.Power)
+	h.expectSignalCount(0)
+}

@@ -115,7 +115,7 @@ type directive struct {
 	ExpiresAt time.Duration
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64
-	// Signal, when it first is nonzero, is sent to the command, if that has started.
+	// Signal, when it first is nonzero, is sent to the command, or prevents its start.
 	Signal unix.Signal
 }
 

@@ -281,8 +281,8 @@ func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
 	return usage, hasEnded
 }
 
-// Signal sends signal to the command's process, if that has started. A stopped job handles
-// it when it resumes. Signal does not block, and only its first call has an effect.
+// Signal sends signal to the command's process. A stopped job handles it when it resumes. A command that has not started
+// never does, and ends as if signal had killed it. Signal does not block, and only its first call has an effect.
 func (s *Sandbox) Signal(signal syscall.Signal) {
 	s.updateDirective(func() { s.directive.Signal = cmp.Or(s.directive.Signal, signal) })
 }

@@ -36,3 +36,13 @@ libc.sleep(600)`, 1<<30, 1<<20)
 		p.requireSuccess()
 	}
 }
+
+func TestStopSignalBeforeTheStartPreventsTheStart(t *testing.T) {
+	p := createProgram(t, `print("started")`, 1<<30, 1<<20)
+	p.Signal(unix.SIGTERM)
+	p.SetShare(1)
+	exit, expected := p.Wait(), Exit{Code: signalCodeBase + int(unix.SIGTERM)}
+	if _, wasSignalled := p.GetCommandStatus(); exit != expected || !wasSignalled || p.readOutput() != "" {
+		t.Errorf("exit = %+v, wasSignalled = %t, output = %q, expected %+v, true and no output", exit, wasSignalled, p.readOutput(), expected)
+	}
+}

@@ -198,6 +198,10 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 		return s.stopJob()
 	}
 	if s.startedAt.IsZero() {
+		// A command that has not started has no handler for its stop signal, and no work to save.
+		if s.directive.Signal != 0 {
+			return 0, &Exit{Code: signalCodeBase + int(s.directive.Signal)}
+		}
 		if err := s.startCommand(); err != nil {
 			return 0, &Exit{Code: notStartedCode, Failure: fmt.Sprintf("start command: %v", err), IsHostFault: driver.IsExhaustion(err)}
 		}
