@@ -30,6 +30,8 @@ type freezer struct {
 	isQuiescent bool
 	// hasOverdueWait is set from when a repeated wait needs a stop until the next thaw.
 	hasOverdueWait bool
+	// interruptedThreads holds the threads of processes with several, from the start of a freeze until their resumption.
+	interruptedThreads map[int]bool
 	// stops holds each thread that has reported its stop.
 	stops             map[int]threadStop
 	continuations     continuations
@@ -46,6 +48,7 @@ func (f *freezer) freeze() error {
 		return nil
 	}
 	if !f.isFrozen {
+		f.interruptedThreads = map[int]bool{}
 		for _, id := range listJobProcessIDs() {
 			f.interruptProcess(id)
 		}
@@ -77,28 +80,42 @@ func (f *freezer) thaw() {
 	if f.continuations == nil {
 		f.continuations = continuations{}
 	}
-	*f = freezer{stops: f.stops, continuations: f.continuations, waits: f.waits, sampler: f.sampler}
-	if len(f.stops) == 0 {
-		return
+	*f = freezer{interruptedThreads: f.interruptedThreads, stops: f.stops, continuations: f.continuations, waits: f.waits, sampler: f.sampler}
+	for previousCount := -1; len(f.stops) > 0 && len(f.stops) != previousCount; {
+		previousCount = len(f.stops)
+		f.resumeProcesses()
 	}
-	processIDs := listJobProcessIDs()
+}
+
+// resumeProcesses resumes each stopped thread that need not wait for another.
+func (f *freezer) resumeProcesses() {
+	processIDs, isDelayed := listJobProcessIDs(), map[int]bool{}
+	// The kernel queues an ignored SIGCHLD if the thread that forked is traced, and interrupts the call of another thread for it.
+	for threadID := range f.interruptedThreads {
+		if childIDs := listChildren(threadID); len(childIDs) > 0 && f.isAwaitingResumption(threadID) {
+			for _, id := range childIDs {
+				isDelayed[id] = true
+			}
+		}
+	}
 	for _, id := range processIDs {
-		f.resumeThread(id)
+		if !isDelayed[id] {
+			f.resumeThread(id)
+		}
 	}
 	// The kernel prefers the main thread for a signal to a process, and programs rely on that. After a stop, the first thread to run takes it.
-	isDelayed := map[int]bool{}
 	for _, id := range processIDs {
 		if len(f.stops) == 0 {
 			return
 		}
-		hasSignal := false
+		mustWait := isDelayed[id] || f.isAwaitingResumption(id)
 		for _, threadID := range listNumbers(getProcDirectory(id) + "/task") {
-			if _, isStopped := f.stops[threadID]; isStopped && !hasSignal {
-				if hasSignal = isAboutToTakeSignal(id); !hasSignal {
+			if _, isStopped := f.stops[threadID]; isStopped && !mustWait {
+				if mustWait = isAboutToTakeSignal(id); !mustWait {
 					f.resumeThread(threadID)
 				}
 			}
-			isDelayed[threadID] = hasSignal
+			isDelayed[threadID] = mustWait
 		}
 	}
 	for threadID := range f.stops {
@@ -112,14 +129,32 @@ func (f *freezer) resumeThread(threadID int) {
 	if stop, isStopped := f.stops[threadID]; isStopped {
 		f.continuations.resumeThread(threadID, stop, &f.sampler, &f.waits)
 		delete(f.stops, threadID)
+		delete(f.interruptedThreads, threadID)
 	}
+}
+
+// isAwaitingResumption reports whether one of interruptedThreads has stopped, or stops as soon as it runs. One that sleeps may be waiting for its child, as in vfork.
+func (f *freezer) isAwaitingResumption(threadID int) bool {
+	return f.interruptedThreads[threadID] && isRunnableOrStopped(readText(getThreadDirectory(threadID)+"/status")) && hasTracer(threadID)
+}
+
+// isRunnableOrStopped takes the content of /proc/PID/status. Only a ptrace stop counts.
+func isRunnableOrStopped(status string) bool {
+	state, _, _ := strings.Cut(findStatusField(status, "State"), " ")
+	return state == "R" || state == "t"
+}
+
+func listChildren(threadID int) (processIDs []int) {
+	for field := range strings.FieldsSeq(readText(getThreadDirectory(threadID) + "/children")) {
+		processIDs = append(processIDs, int(parseInteger(field)))
+	}
+	return processIDs
 }
 
 // isAboutToTakeSignal reports whether a process has a pending signal that its main thread takes as soon as it runs.
 func isAboutToTakeSignal(processID int) bool {
 	status := readText(getProcDirectory(processID) + "/status")
-	state, _, _ := strings.Cut(findStatusField(status, "State"), " ")
-	return (state == "R" || state == "t") && parseSignalMask(status, "ShdPnd")&^parseSignalMask(status, "SigBlk") != 0
+	return isRunnableOrStopped(status) && parseSignalMask(status, "ShdPnd")&^parseSignalMask(status, "SigBlk") != 0
 }
 
 // advanceThreads follows thaw, and returns when to repeat both.
@@ -162,22 +197,49 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 }
 
 // interruptProcess stops the main thread last. Once that has stopped, the kernel gives its signals to any thread that has not.
+// It does the same with an ignored SIGCHLD for a stopped thread, so the threads with children stop only once all others are traced.
 func (f *freezer) interruptProcess(processID int) {
 	// Listing the threads of very many processes is slow until they leave the CPUs. The directory has two links, and one for each thread.
 	const singleThreadLinkCount = 3
 	var status unix.Stat_t
-	if directory := getProcDirectory(processID) + "/task"; unix.Stat(directory, &status) == nil && status.Nlink > singleThreadLinkCount {
-		for _, threadID := range listNumbers(directory) {
-			if threadID != processID {
-				f.interruptThread(threadID)
-			}
+	directory := getProcDirectory(processID) + "/task"
+	if unix.Stat(directory, &status) != nil || status.Nlink <= singleThreadLinkCount {
+		f.interruptThread(processID)
+		return
+	}
+	var parentThreadIDs []int
+	for _, threadID := range listNumbers(directory) {
+		switch {
+		case threadID == processID:
+		case len(listChildren(threadID)) > 0:
+			parentThreadIDs = append(parentThreadIDs, threadID)
+		default:
+			f.interruptThreads(threadID)
 		}
 	}
-	f.interruptThread(processID)
+	f.interruptThreads(append(parentThreadIDs, processID)...)
+}
+
+// interruptThreads traces all of threadIDs before it interrupts the first, and adds them to interruptedThreads.
+func (f *freezer) interruptThreads(threadIDs ...int) {
+	for _, threadID := range threadIDs {
+		f.traceThread(threadID)
+	}
+	for _, threadID := range threadIDs {
+		if unix.PtraceInterrupt(threadID) == nil {
+			f.interruptedThreads[threadID] = true
+		}
+	}
 }
 
 // interruptThread makes a thread stop, and reports whether this call has begun to trace it, and whether it is traced.
 func (f *freezer) interruptThread(threadID int) (isNew, isTraced bool) {
+	isNew = f.traceThread(threadID)
+	return isNew, unix.PtraceInterrupt(threadID) == nil
+}
+
+// traceThread precedes the interruption of a thread, and reports whether this call has begun to trace it.
+func (f *freezer) traceThread(threadID int) (isNew bool) {
 	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
 	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACESYSGOOD
 	isNew = callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
@@ -186,7 +248,7 @@ func (f *freezer) interruptThread(threadID int) (isNew, isTraced bool) {
 	} else if pending := f.continuations[threadID]; pending != nil {
 		pending.isInterrupted = true
 	}
-	return isNew, unix.PtraceInterrupt(threadID) == nil
+	return isNew
 }
 
 func callPtrace(request, threadID int, data uintptr) error {
@@ -200,12 +262,11 @@ func callPtrace(request, threadID int, data uintptr) error {
 // cannot stop while that child is stopped, and stops before it runs again. A thread also sleeps
 // while it creates a process, and that child would start untraced, so the child must exist.
 func (f *freezer) isWaitingForVforkChild(threadID int) bool {
-	directory := getThreadDirectory(threadID)
-	if !isVforkCall(readText(directory + "/syscall")) {
+	if !isVforkCall(readText(getThreadDirectory(threadID) + "/syscall")) {
 		return false
 	}
-	for child := range strings.FieldsSeq(readText(directory + "/children")) {
-		if sharesAddressSpace(threadID, int(parseInteger(child))) {
+	for _, childID := range listChildren(threadID) {
+		if sharesAddressSpace(threadID, childID) {
 			return true
 		}
 	}
