@@ -430,6 +430,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stale server had a task for a new platform rejected | [bug-stale-server-rejects-pinned-task](bug-stale-server-rejects-pinned-task.md) |
 | A stalled backup blocked its replica's store | [bug-stalled-backup-blocks-store](bug-stalled-backup-blocks-store.md) |
 | An instance that had not started never left a cell without a sensor | [bug-starting-instance-cannot-move](bug-starting-instance-cannot-move.md) |
+| A move that began as a job started sent it no stop signal | [bug-stop-signal-lost-at-start](bug-stop-signal-lost-at-start.md) |
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
 | Unpacked inputs blocked tasks or overcommitted a cell | [bug-storage-of-unpacked-inputs](bug-storage-of-unpacked-inputs.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |
@@ -439,6 +440,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Task inputs took ten times the memory that the quota counted | [bug-task-inputs-memory](bug-task-inputs-memory.md) |
 | The task retention cut the retention of outputs short | [bug-task-retention-cuts-outputs](bug-task-retention-cuts-outputs.md) |
 | An operator's command waited for an unrelated dead shard | [bug-tenant-check-waits-for-dead-shard](bug-tenant-check-waits-for-dead-shard.md) |
+| A child's exit around a pause ended another thread's wait | [bug-thaw-queues-sigchld](bug-thaw-queues-sigchld.md) |
 | Two rolled-back disks of five lost a decision after a power loss | [bug-two-rollbacks-lose-decision](bug-two-rollbacks-lose-decision.md) |
 | A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
 | A task read an input that was damaged in transit | [bug-unchecked-reads](bug-unchecked-reads.md) |
