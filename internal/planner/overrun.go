@@ -50,6 +50,12 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
+// mayExtendReservation reports whether a started task may get more of its cell's load. A job runs on during
+// its move to another cell, unless it was deferred. A move without a target only ends the job's use of the cell.
+func mayExtendReservation(task *ledgerpb.Task) bool {
+	return task.Move == nil || task.Move.Target != "" && ledger.IsAccepting(task.Decision.Outcome)
+}
+
 // limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota.
 // If that is less than minQuotaExtension, it returns false and leaves an extension for which the task must wait.
 func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) bool {

@@ -48,7 +48,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
 		return commit.EmptyResult
 	}
-	if lifecycle.ComputeUncoveredWork(task) > 0 && task.Move == nil {
+	if lifecycle.ComputeUncoveredWork(task) > 0 && mayExtendReservation(task) {
 		// Preemption reads the whole cell, so it is left to the task's retry, behind which no exit waits.
 		p.continueTask(now, task, preemptNone)
 	}

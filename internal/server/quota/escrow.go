@@ -202,6 +202,9 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 			return false, err
 		}
 		granted, mustYield := grantCriticalClaims(total, accounts)
+		if len(shards) < int(shardCount) {
+			e.outage.postponeYields(granted, mustYield)
+		}
 		for index, account := range accounts {
 			if mustYield[index] && granted[index].reclaimsOnlyOverruns {
 				yielding[index] = account

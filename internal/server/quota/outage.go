@@ -10,13 +10,21 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// maxRoundGap is the pause between two rounds after which another leader may have moved shares.
-const maxRoundGap = 5 * RoundInterval
+const (
+	// maxRoundGap is the pause between two rounds after which another leader may have moved shares.
+	maxRoundGap = 5 * RoundInterval
+	// failoverRoundCount is the number of rounds for which a claim waits for a missing shard.
+	failoverRoundCount = 3
+	// minPostponementSlack is the slack, in milliseconds, that a postponed claim must keep for the saves of its victims.
+	minPostponementSlack = 2_000
+)
 
 // outage lets the available shards divide among themselves what they had when another shard went down.
 type outage struct {
 	availableShards []uint32
 	lastRoundTime   time.Time
+	// roundCount is the number of rounds that have begun with availableShards.
+	roundCount int
 	// budgets holds, by tenant, the first sum of the available shards' shares. A later sum lacks what is on its way between two.
 	budgets map[string]*ledgerpb.Quota
 }
@@ -31,7 +39,20 @@ func listShards(shardCount uint32) (shards []uint32) {
 // beginRound forgets the budgets unless the round continues the last one, with the same available shards.
 func (o *outage) beginRound(availableShards []uint32) {
 	if time.Since(o.lastRoundTime) > maxRoundGap || !slices.Equal(availableShards, o.availableShards) {
-		o.availableShards, o.budgets = availableShards, map[string]*ledgerpb.Quota{}
+		o.availableShards, o.budgets, o.roundCount = availableShards, map[string]*ledgerpb.Quota{}, 0
+	}
+	o.roundCount++
+}
+
+// postponeYields changes the results of grantCriticalClaims so that the claims wait and no task yields, if
+// the outage may be only a failover and the claims have the slack. The missing shards may have unused quota.
+func (o *outage) postponeYields(granted []Account, mustYield []bool) {
+	if o.roundCount > failoverRoundCount || computeReclaimSlack(granted) < minPostponementSlack || !slices.Contains(mustYield, true) {
+		return
+	}
+	clear(mustYield)
+	for index := range granted {
+		granted[index].awaitsOtherShards, granted[index].saveTo = granted[index].hasGrant, nil
 	}
 }
 

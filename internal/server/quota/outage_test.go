@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -49,5 +50,33 @@ func TestOutageForgetsItsBudgetsAfterAGapBetweenRounds(t *testing.T) {
 		if actual := state.limitTotal(total, []Account{newPowerAccount(100, 0), newPowerAccount(100, 0)}, shards, bounds).RunningPower; actual != expected {
 			t.Errorf("gap=%v: running_power=%d, expected %d", gap, actual, expected)
 		}
+	}
+}
+
+func TestCriticalTaskWaitsForTheUnusedQuotaOfAShardInFailover(t *testing.T) {
+	for name, test := range map[string]struct {
+		outageDuration int64
+		expectedJob    string
+	}{
+		"failover":    {2 * second, "running 1"},
+		"long outage": {6 * second, "waiting 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 2, 900)
+			c.submitTask(0, "job", 100, standard, func(spec *ledgerpb.Spec) { spec.ForbidSuspension = true })
+			c.isolateShards(0)
+			c.submitTask(0, "critical", 450, umbrav1.Priority_PRIORITY_CRITICAL)
+			c.advanceTime(test.outageDuration)
+
+			c.expectTask(0, "job", test.expectedJob)
+			c.isolateShards(0, 1)
+			c.advanceTime(2 * second)
+
+			c.expectTask(0, "critical", "running 1")
+			if test.expectedJob == "running 1" {
+				c.expectTask(0, "job", test.expectedJob)
+			}
+			c.expectSharesWithin(900)
+		})
 	}
 }
