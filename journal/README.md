@@ -203,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
 | A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
+| A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
 | A change of leader lost notices | [bug-election-loses-notices](bug-election-loses-notices.md) |
@@ -255,6 +256,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job that may not be suspended kept its quota | [bug-unsuspendable-overrun-keeps-quota](bug-unsuspendable-overrun-keeps-quota.md) |
 | A critical task preferred victims of its own shard | [bug-quota-victims-prefer-own-shard](bug-quota-victims-prefer-own-shard.md) |
 | No quota share moved while shard 0 was down | [bug-quota-shares-need-shard-0](bug-quota-shares-need-shard-0.md) |
+| A shard's failover made a critical task drop a job | [bug-short-shard-outage-drops-job](bug-short-shard-outage-drops-job.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
