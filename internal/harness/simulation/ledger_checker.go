@@ -145,7 +145,8 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		old := l.findTask(task.RequestId)
 		isChanged := !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
 		hadReservation := slices.ContainsFunc(old.GetReservation(), func(segment *ledgerpb.Segment) bool { return segment.End > l.time })
-		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion()
+		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion() ||
+			task.PendingStop.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && old.GetPendingStop() == nil
 		switch {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
