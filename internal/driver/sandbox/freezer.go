@@ -144,6 +144,11 @@ func isRunnableOrStopped(status string) bool {
 	return state == "R" || state == "t"
 }
 
+func readThreadState(threadID int) string {
+	thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
+	return thread.state
+}
+
 func listChildren(threadID int) (processIDs []int) {
 	for field := range strings.FieldsSeq(readText(getThreadDirectory(threadID) + "/children")) {
 		processIDs = append(processIDs, int(parseInteger(field)))
@@ -189,15 +194,15 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if isNew {
 		return false, false
 	}
-	thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
-	if thread.state == "Z" || thread.state == "X" {
+	state := readThreadState(threadID)
+	if state == "Z" || state == "X" {
 		return true, true
 	}
-	return isTraced && thread.state == "D" && f.isWaitingForVforkChild(threadID), isTraced
+	return isTraced && state == "D" && f.isWaitingForVforkChild(threadID), isTraced
 }
 
 // interruptProcess stops the main thread last. Once that has stopped, the kernel gives its signals to any thread that has not.
-// It does the same with an ignored SIGCHLD for a stopped thread, so the threads with children stop only once all others are traced.
+// It does the same with an ignored SIGCHLD for a stopped thread, so the threads that may have children stop only once all others are traced.
 func (f *freezer) interruptProcess(processID int) {
 	// Listing the threads of very many processes is slow until they leave the CPUs. The directory has two links, and one for each thread.
 	const singleThreadLinkCount = 3
@@ -207,17 +212,19 @@ func (f *freezer) interruptProcess(processID int) {
 		f.interruptThread(processID)
 		return
 	}
-	var parentThreadIDs []int
+	var runningThreadIDs, parentThreadIDs []int
 	for _, threadID := range listNumbers(directory) {
 		switch {
 		case threadID == processID:
 		case len(listChildren(threadID)) > 0:
 			parentThreadIDs = append(parentThreadIDs, threadID)
+		case readThreadState(threadID) != "S": // An interruption does not end a fork that has begun.
+			runningThreadIDs = append(runningThreadIDs, threadID)
 		default:
 			f.interruptThreads(threadID)
 		}
 	}
-	f.interruptThreads(append(parentThreadIDs, processID)...)
+	f.interruptThreads(slices.Concat(runningThreadIDs, parentThreadIDs, []int{processID})...)
 }
 
 // interruptThreads traces all of threadIDs before it interrupts the first, and adds them to interruptedThreads.
