@@ -61,6 +61,7 @@ func (c continuations) recordStop(threadID int, status unix.WaitStatus) (stop th
 	}
 	if signal == syscallStopSignal && !pending.hasEntered {
 		pending.hasEntered = true
+		addToPeekOffset(threadID, pending.remainder.arguments[0], -pending.remainder.peekedBytes)
 		return stop
 	}
 	stop.timeout = pending.timeout
@@ -81,6 +82,9 @@ func (c *continuation) recordResult(threadID int, stop *threadStop) {
 	_ = unix.PtraceGetRegs(threadID, &registers) // fails only if the thread was killed
 	_, injectedResult, _ := decodeCall(&registers)
 	_, result, _ := decodeCall(&c.registers)
+	if injectedResult <= 0 { // The result of the interrupted call remains.
+		addToPeekOffset(threadID, c.remainder.arguments[0], c.remainder.peekedBytes)
+	}
 	isOverdue := c.timeout != nil && stop.stoppedAt >= c.timeout.deadline
 	switch isRepetition := result < 0; {
 	case injectedResult == restartSystemCall || injectedResult == restartUnlessHandled || injectedResult == -int64(unix.EINTR):

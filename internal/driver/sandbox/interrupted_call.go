@@ -43,6 +43,8 @@ type remainder struct {
 	isPeek bool
 	// replacesResult is set if the call repeats the other, which has consumed no data.
 	replacesResult bool
+	// peekedBytes is how far the repeated call has advanced the SO_PEEK_OFF of its socket, if that has one.
+	peekedBytes int
 }
 
 // findRemainder returns a call that transfers the next part of c's data after doneCount bytes or messages. It
@@ -88,9 +90,8 @@ func (c systemCall) findRemainder(threadID int, doneCount uint64) (next remainde
 	case unix.SYS_RECVFROM, unix.SYS_RECVMSG:
 		if flags&receiveModeFlags == unix.MSG_WAITALL|unix.MSG_PEEK {
 			_, length := findNextBuffer(buffers, doneCount)
-			socket := inspectSocket(threadID, a[0])
-			next.replacesResult = true
-			return next, length > 0 && socket.kind == unix.SOCK_STREAM && socket.family != unix.AF_UNIX && !socket.hasPeekOffset // A peek at a Unix socket does not wait.
+			next.replacesResult, next.peekedBytes = true, int(doneCount)
+			return next, length > 0 && inspectSocket(threadID, a[0]).hasWaitingPeeks()
 		}
 		next.number = unix.SYS_RECVFROM
 	default:
@@ -120,13 +121,21 @@ func (r remainder) excludeDescriptors(threadID int) (next remainder, exists bool
 func (c systemCall) findBatchRemainder(threadID int, doneCount uint64) (next remainder, exists bool) {
 	descriptor, entries, entryCount, flags, timeoutAddress := c.arguments[0], c.arguments[1], uint64(uint32(c.arguments[2])), c.arguments[3], c.arguments[4]
 	last := systemCall{unix.SYS_RECVMSG, [6]uint64{descriptor, entries + (doneCount-1)*batchEntryBytes, flags}}
-	if c.number == unix.SYS_SENDMMSG {
+	switch {
+	case c.number == unix.SYS_SENDMMSG:
 		last.number, entryCount = unix.SYS_SENDMSG, min(entryCount, maxVectorCount)
-	} else if flags&unix.MSG_WAITFORONE != 0 {
+	case flags&receiveModeFlags == unix.MSG_WAITALL|unix.MSG_PEEK && inspectSocket(threadID, descriptor).hasWaitingPeeks():
+		// The stop may have shortened every message. A repetition would consume the error of a connection that has ended.
+		next = remainder{systemCall: c, replacesResult: true}
+		for index := range doneCount {
+			next.peekedBytes += int(readCount(threadID, entries+index*batchEntryBytes+batchLengthOffset))
+		}
+		return next, inspectSocket(threadID, descriptor).readyEvents&unix.POLLHUP == 0
+	case flags&unix.MSG_WAITFORONE != 0:
 		return next, false
 	}
 	countAddress := last.arguments[1] + batchLengthOffset
-	if next, exists = last.findRemainder(threadID, uint64(readCount(threadID, countAddress))); exists && !next.replacesResult {
+	if next, exists = last.findRemainder(threadID, uint64(readCount(threadID, countAddress))); exists {
 		next.countAddress = countAddress
 		return next, true
 	}
@@ -192,27 +201,51 @@ func statDescriptor(threadID int, descriptor uint64) (status unix.Stat_t) {
 
 // socketStatus is zero for a descriptor that is no socket.
 type socketStatus struct {
-	family, kind                 int
-	receiveTimeout, sendTimeout  time.Duration
-	readableBytes                uint64
-	readyEvents                  int16
-	isNonblocking, hasPeekOffset bool
+	family, kind                int
+	receiveTimeout, sendTimeout time.Duration
+	readableBytes               uint64
+	readyEvents                 int16
+	isNonblocking               bool
 	// hasQueuedFiles is read after readableBytes.
 	hasQueuedFiles bool
+}
+
+// hasWaitingPeeks reports whether MSG_WAITALL applies to a peek. It does not on a Unix socket.
+func (s socketStatus) hasWaitingPeeks() bool {
+	return s.kind == unix.SOCK_STREAM && s.family != unix.AF_UNIX
+}
+
+func findThreadFile(threadID int, descriptor uint64) *openFile {
+	directory := getThreadDirectory(threadID)
+	return &openFile{processID: int(sumFields(directory+"/status", "Tgid")), descriptor: int(int32(descriptor)), directory: directory}
+}
+
+// addToPeekOffset changes the SO_PEEK_OFF of a thread's socket, if that has one.
+func addToPeekOffset(threadID int, descriptor uint64, byteCount int) {
+	if byteCount == 0 {
+		return
+	}
+	duplicate, err := duplicateDescriptor(findThreadFile(threadID, descriptor))
+	if err != nil {
+		return
+	}
+	defer unix.Close(duplicate)
+	if offset, err := unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_PEEK_OFF); err == nil && offset >= 0 {
+		_ = unix.SetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_PEEK_OFF, max(0, offset+byteCount)) // fails only without the option
+	}
 }
 
 func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
 	if statDescriptor(threadID, descriptor).Mode&unix.S_IFMT != unix.S_IFSOCK {
 		return status
 	}
-	directory := getThreadDirectory(threadID)
-	file := &openFile{processID: int(sumFields(directory+"/status", "Tgid")), descriptor: int(int32(descriptor)), directory: directory}
+	file := findThreadFile(threadID, descriptor)
 	duplicate, err := duplicateDescriptor(file)
 	if err != nil {
 		return status
 	}
 	defer unix.Close(duplicate)
-	// For a connected socket only SO_PEEK_OFF can fail, and a failure leaves zeros.
+	// For a connected socket none of these fails, and a failure leaves zeros.
 	readTimeout := func(option int) time.Duration {
 		timeout, _ := unix.GetsockoptTimeval(duplicate, unix.SOL_SOCKET, option)
 		return convertTimeout(uint64(timeout.Sec), uint64(timeout.Usec)*uint64(time.Microsecond))
@@ -220,8 +253,6 @@ func inspectSocket(threadID int, descriptor uint64) (status socketStatus) {
 	status.family, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	status.kind, _ = unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_TYPE)
 	status.receiveTimeout, status.sendTimeout = readTimeout(unix.SO_RCVTIMEO), readTimeout(unix.SO_SNDTIMEO)
-	peekOffset, _ := unix.GetsockoptInt(duplicate, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
-	status.hasPeekOffset = peekOffset > 0
 	flags, _ := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
 	requests := []unix.PollFd{{Fd: int32(duplicate), Events: unix.POLLIN | unix.POLLOUT}}
 	_, _ = unix.Poll(requests, 0)

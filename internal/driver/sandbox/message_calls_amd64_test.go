@@ -50,3 +50,32 @@ check_call(receive_message, (b"abcd", 1), lambda: socket.send_fds(left, [b"cd"],
 	}
 	require.ExpectedFailure(t, "pause-shortens-message-calls", violation)
 }
+
+func TestPauseDoesNotShortenAPeekWithAnOffsetOrInABatch(t *testing.T) {
+	const prelude = batchPrelude + tcpPrelude + `
+SO_PEEK_OFF, FLAGS = 42, int(socket.MSG_PEEK | socket.MSG_WAITALL)
+def set_offset():
+    try: right.setsockopt(socket.SOL_SOCKET, SO_PEEK_OFF, 1)
+    except OSError: print("blocked, unsupported"); os._exit(0)
+def get_offset(): return right.getsockopt(socket.SOL_SOCKET, SO_PEEK_OFF)
+parts = [ctypes.create_string_buffer(3) for _ in range(2)]; batch = create_batch(*parts)
+def peek_batch(): return libc.recvmmsg(right.fileno(), batch, 2, FLAGS, None), parts[0].raw, parts[1].raw
+def send_rest(): left.send(b"cdefgh")
+left.send(b"ab")
+`
+	for name, source := range map[string]string{
+		"offset":           `set_offset(); check_call(lambda: (right.recv(4, FLAGS), get_offset()), (b"bcde", 5), send_rest)`,
+		"batch":            `check_call(peek_batch, (2, b"abc", b"abc"), send_rest)`,
+		"batch and offset": `set_offset(); check_call(lambda: (peek_batch(), get_offset()), ((2, b"bcd", b"efg"), 7), send_rest)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pauseBlockedProgram(t, prelude+source+`
+assert right.recv(8, socket.MSG_WAITALL) == b"abcdefgh"`)
+			p.requireSuccess()
+			if strings.Contains(p.readOutput(), "unsupported") {
+				t.Skip("TCP has SO_PEEK_OFF only since Linux 6.9")
+			}
+		})
+	}
+}
