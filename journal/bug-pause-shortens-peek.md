@@ -4,6 +4,6 @@
 
 **Cause.** The freezer assumed that no peek waits for all its data, which is true only of Unix sockets.
 
-**Fix.** It repeats the whole call, until that returns without a stop or a pending signal, or its timeout expires. A peek with `SO_PEEK_OFF`, or within `recvmmsg`, is not repeated.
+**Fix.** It repeats the whole call, until that returns without a stop or a pending signal, or its timeout expires. A peek with `SO_PEEK_OFF`, or within `recvmmsg`, was [fixed later](bug-pause-shortens-message-calls.md).
 
 **Test.** `TestPauseDoesNotShortenAPeek`.

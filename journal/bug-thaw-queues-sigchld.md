@@ -6,13 +6,13 @@
 The freezer resumed children before the threads of their parent, and stopped a forking thread before it traced the remaining ones.
 
 **Fix.** A child stays stopped until the thread that forked it has been resumed, and a process's other threads until its main thread has.
-A freeze first stops the threads without children, then traces the rest, and then stops those.
+A freeze first stops the sleeping threads without children, then traces the rest, and then stops those. A running thread may be in a fork, which an interruption does not end.
 
 Tracing all threads before stopping any was not enough: 6 of 10 runs of the test failed on busy cores. A thread that had yet to run since the previous pause took the signal for which another had been woken, so that one returned without a stop.
 
-**Cost.** Each freeze and each thaw reads one more file of `/proc` for each thread of a process with several.
+**Cost.** Each freeze reads two more files of `/proc`, and each thaw one, for each thread of a process with several.
 
-**Remaining windows** belong to `pause-queues-ignored-signals`. They are known from reading, and each needs a child that exits while its parent thread is traced: a child that is born during the freeze,
+**Remaining windows** belong to `pause-queues-ignored-signals`. They are known from reading, and each needs a child that exits while its parent thread is traced: a child that is born and exits within the freeze of its parent,
 a child of `vfork`, which must run before its parent can stop, and a child that is killed during the thaw.
 Python's `subprocess` causes this `EINTR` without any pause, because it blocks signals around `vfork`: at full power, every wait of the same program returned it.
 

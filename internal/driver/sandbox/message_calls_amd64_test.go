@@ -79,3 +79,17 @@ assert right.recv(8, socket.MSG_WAITALL) == b"abcdefgh"`)
 		})
 	}
 }
+
+func TestPauseDoesNotDropTheCredentialsOfAMessage(t *testing.T) {
+	p := pauseBlockedProgram(t, `right.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1); left.send(b"ab")
+def receive_message():
+    data, control, _, _ = right.recvmsg(4, 64, socket.MSG_WAITALL)
+    print("received", data.decode(), len(control))
+check_wait(receive_message, None, lambda: left.send(b"cd"))`)
+	p.requireSuccess()
+	var violation error
+	if output := p.readOutput(); !strings.Contains(output, "received ab 1") {
+		violation = fmt.Errorf("output = %q, expected the first sender's data and credentials", output)
+	}
+	require.ExpectedFailure(t, "pause-shortens-message-calls", violation)
+}
