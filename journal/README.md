@@ -242,6 +242,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A pause ended the timed waits of a process with threads | [bug-pause-ends-timed-waits](bug-pause-ends-timed-waits.md) |
 | A pause prolonged the timeout of select | [bug-pause-prolongs-select](bug-pause-prolongs-select.md) |
 | A pause restarted a socket's timeout | [bug-pause-restarts-socket-timeout](bug-pause-restarts-socket-timeout.md) |
+| A pause shortened message calls | [bug-pause-shortens-message-calls](bug-pause-shortens-message-calls.md) |
 | A pause shortened a peek | [bug-pause-shortens-peek](bug-pause-shortens-peek.md) |
 | A stopped job on a silent platform was decided after its deadline | [bug-pending-stop-on-silent-platform](bug-pending-stop-on-silent-platform.md) |
 | A batch pipeline kept the quota from a standard task | [bug-pipeline-keeps-quota](bug-pipeline-keeps-quota.md) |
