@@ -143,7 +143,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 			p.setRetry(w, changeTime)
 		}
 	case lifecycle.IsHeld(task) || task.Move != nil:
-	case task.Revision == 1:
+	case task.Revision == 1 && !mayAwaitQuotaSaves(w, task):
 		p.scheduleRetry(now, w, task)
 	default:
 		p.setRetry(w, max(now, task.Restart.GetNotBefore()))

@@ -69,6 +69,8 @@ type preemptionCandidate struct {
 	// If canEvict, it may also take the footprint. eviction is the shortfall for which it has, or nil.
 	canEvict bool
 	eviction *timeline.Shortfall
+	// isUnbounded is set if the plan counts the footprint beyond the end of the reservation.
+	isUnbounded bool
 	// isEvictionScheduled is set if the instance stays until the incoming task starts.
 	isEvictionScheduled bool
 	// A relocatable candidate loses no work with its profile, because it continues on another cell.

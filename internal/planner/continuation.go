@@ -84,12 +84,16 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	if !hasQuota {
 		return nil, false
 	}
+	isExtended := task.ExtraWork > p.state.Task(task.Id).ExtraWork
 	if ledger.IsOverrunning(task) {
+		if isExtended {
+			p.scheduleOverrunEviction(now, task)
+		}
 		return nil, !p.mustAwaitFill(task) && p.extendOverrun(now, task)
 	}
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
-	if owner.limits.reservedWork > 0 && task.ExtraWork > p.state.Task(task.Id).ExtraWork {
+	if owner.limits.reservedWork > 0 && isExtended {
 		p.trimPadding(now, task, &demand)
 	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
@@ -105,7 +109,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
-	return mergeRevisions(quotaVictims, displaced), true
+	return p.mergeRevisions(now, quotaVictims, displaced), true
 }
 
 // moveTask starts to move a started task to a cell where it can finish, preempting
@@ -135,7 +139,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		quotaVictims = nil
 	}
 	return found && p.confirmMove(now, task, transferTime) &&
-		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, mergeRevisions(quotaVictims, displaced)...)
+		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, p.mergeRevisions(now, quotaVictims, displaced)...)
 }
 
 // planTransfer returns how long the state of a started task would now take to

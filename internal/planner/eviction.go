@@ -39,6 +39,9 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 	if candidate.task.Cell != c.cell.name {
 		occupation.Load = timeline.Load{}
 	}
+	if candidate.isUnbounded {
+		occupation.End = timeline.Forever
+	}
 	if !candidate.isRunning && slices.Contains(candidate.task.StorageCells, c.cell.name) {
 		occupation.Load.Storage += ledger.ComputeReservedBytes(candidate.task.Spec)
 	}
@@ -272,12 +275,21 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 		return nil
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
-	for old := range cell.StartedTasks {
+	// Jobs that have yielded go before overrunning ones that have not.
+	instances := slices.Collect(cell.StartedTasks)
+	hasYielded := func(old *ledgerpb.Task) bool {
+		return hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
+	}
+	slices.SortStableFunc(instances, func(a, b *ledgerpb.Task) int { return lifecycle.CompareBools(hasYielded(b), hasYielded(a)) })
+	for _, old := range instances {
 		isNeeded := missing.Memory > 0 && old.Spec.MemoryBytes > 0 || missing.Storage > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
-		hasYielded := hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
-		if isNeeded && hasYielded && !ledger.IsEvicted(old) && old.Cell == cell.Name && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start) {
+		isDue, cause := hasYielded(old) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start), lifecycle.GetCause(old)
+		if isNeeded && !isDue && missing.Memory > 0 && mustYieldMemory(old, task) {
+			isDue, cause = true, newMemoryEvictionCause(old, missing.Memory)
+		}
+		if isNeeded && isDue && !ledger.IsEvicted(old) && old.Cell == cell.Name {
 			victim := lifecycle.CopyTask(old)
-			p.evictTask(now, victim, lifecycle.GetCause(old))
+			p.evictTask(now, victim, cause)
 			victims, missing = append(victims, victim), missing.Minus(ledger.GetInstanceFootprint(old.Spec))
 		}
 	}

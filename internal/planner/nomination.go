@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -20,7 +21,9 @@ type nomination struct {
 	cause   lifecycle.Cause
 	// start is the estimate for a task that must wait, or 0 if there is no basis for one.
 	start estimate
-	// quotaWait is what a critical task waits for before it takes quota from other tasks.
+	// saveEnd is until when victims may save their state, or 0.
+	saveEnd int64
+	// quotaWait is what the task waits for before it takes quota from other tasks.
 	quotaWait quotaYield
 	// storageCells, if not nil, is the Task.StorageCells for which victims are evicted.
 	storageCells []string
@@ -63,14 +66,39 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 	}
 	if plan := p.planQuotaPreemption(now, task, owner); plan.victims != nil || plan.waitEnd != 0 {
 		if nominee := p.nominateForTarget(now, task, owner); nominee.cell != nil {
-			if plan.waitEnd != 0 {
-				return nomination{cause: cause, start: estimate(plan.waitEnd), quotaWait: plan}
-			}
-			nominee.victims = mergeRevisions(plan.victims, nominee.victims)
-			return nominee
+			return p.addQuotaVictims(now, task, nominee, plan, cause)
 		}
 	}
 	return nomination{cause: cause, start: p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)}
+}
+
+// addQuotaVictims returns nominee, a placement of task, with the victims of plan, or the wait for them. cause is what blocks task until they yield.
+func (p *Planner) addQuotaVictims(now int64, task *ledgerpb.Task, nominee nomination, plan quotaYield, cause lifecycle.Cause) nomination {
+	if start := nominee.profile[0].Start; p.needsExitOfHolder(task, &nominee, plan) {
+		// Suspended for the quota, that job would keep its memory. An overrunning one is evicted, and any other finishes first.
+		eviction := p.reclaimOverruns(now, task, Never)
+		if eviction == nil || eviction.incoming[0].Start > max(start, eviction.getSaveEnd()) {
+			return nomination{cause: cause, start: estimate(start), quotaWait: quotaYield{retryTime: max(start, now+minRetryDelay)}}
+		}
+		nominee = eviction.nominateIncoming(task)
+	}
+	if yieldTime := computeQuotaYieldTime(now, task, &nominee, plan); now < yieldTime {
+		return nomination{cause: cause, start: estimate(nominee.profile[0].Start), quotaWait: quotaYield{retryTime: yieldTime}}
+	}
+	if plan = p.addEvictionSaves(now, task, plan, nominee.victims); plan.waitEnd != 0 {
+		return nomination{cause: cause, start: estimate(plan.waitEnd), quotaWait: plan}
+	}
+	nominee.victims = p.mergeRevisions(now, plan.victims, nominee.victims)
+	return nominee
+}
+
+// needsExitOfHolder reports whether nominee, a placement of task, counts on the memory that a job frees by its exit, although plan suspends that job.
+func (p *Planner) needsExitOfHolder(task *ledgerpb.Task, nominee *nomination, plan quotaYield) bool {
+	return task.Spec.MemoryBytes > nominee.cell.GetVacancy().Memory && slices.ContainsFunc(plan.victims, func(victim *ledgerpb.Task) bool {
+		isDisplaced := slices.ContainsFunc(nominee.victims, func(other *ledgerpb.Task) bool { return other.Id == victim.Id })
+		return !isDisplaced && ledger.IsStarted(victim) && !ledger.IsEvicted(victim) && victim.Cell == nominee.cell.name && victim.Spec.MemoryBytes > 0 &&
+			ledger.GetOccupation(p.state.Task(victim.Id), victim.Cell).End <= nominee.profile[0].Start
+	})
 }
 
 // nominateForTarget is nominatePlacement with Task.NeededBy as the deadline, for as long as that can be met.
@@ -143,7 +171,7 @@ func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrg
 	task := s.task
 	// The end of an overrunning job's extension looks like a window, but the job need not exit then.
 	hasLostWindow := task.Decision.GetVersion() > 1 && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY && !task.Decision.WindowReserved
-	if s.best == nil || hasLostWindow {
+	if s.best == nil || hasLostWindow || p.hasOverruns(s.best) && isLastWindow(task, s.getProfile()[0].Start) {
 		if plan := p.reclaimOverruns(s.now, task, Never); plan != nil && getEnd(plan.incoming) < s.bestCost {
 			return plan
 		}
@@ -179,6 +207,9 @@ func (s *search) nominateBest() nomination {
 	return nomination{cell: s.best, profile: profile, cause: s.planner.findBlockingCause(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))}
 }
 
+// getSaveEnd returns until when the plan's victims may save their state, or 0.
+func (c *cellPlan) getSaveEnd() int64 { return max(c.graceEnd, c.findSaveEnd()) }
+
 // nominateIncoming proposes the plan's preemption, for the task that planPreemption has added.
 func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
 	victims := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
@@ -189,7 +220,7 @@ func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
 		// The task waits for a footprint, or for what its victims still hold.
 		cause = c.planner.findBlockingCause(c.now, task, c.cell, false)
 	}
-	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause}
+	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause, saveEnd: c.getSaveEnd()}
 }
 
 // nominateWait proposes that the search's task waits until start.

@@ -108,6 +108,9 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 	})
 	c.rank, c.incomingID = rank, task.Id
 	c.classifyCandidates(task, demand.Start, level)
+	if c.evictsOverruns {
+		c.extendOverrunOccupations()
+	}
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
@@ -285,7 +288,7 @@ func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
 func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank class, level preemptionLevel) {
 	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank <= classStandard && rank >= classBatch
 	switch {
-	case candidate.task.Move != nil:
+	case candidate.task.Move != nil && (!isSavingForQuota(candidate.task) || candidate.task.Tenant != task.Tenant):
 	case candidate.rank == classOverrun:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
 	case level == preemptNone:

@@ -23,6 +23,8 @@ const (
 	shareTimeout = 3_000
 	// shareRaiseDelay allows for the step in which the servers raise shares after they have reclaimed quota.
 	shareRaiseDelay = 250
+	// remoteYieldLead is how long before its start a task claims the quota of overrunning jobs on other shards, whose save times are unknown.
+	remoteYieldLead = shareTimeout + minSaveTime
 )
 
 // computeShareWaitEnd returns until when a task that exceeds limits takes no quota on this shard, because others may have unused quota.
@@ -98,7 +100,8 @@ func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) 
 		_, isContinued := p.continueTask(now, task, p.choosePreemptionLevel(now, task))
 		return isContinued
 	}
-	return p.nominateTask(now, task, owner).cell != nil
+	nominee := p.nominateTask(now, task, owner)
+	return nominee.cell != nil && computeQuotaYieldTime(now, task, &nominee, quotaYield{waitEnd: now + remoteYieldLead}) <= now
 }
 
 // changeQuota runs a command with set_quota. Tasks that may take quota then try at once, since a larger share may let them take the rest on this shard.

@@ -115,3 +115,48 @@ func TestJobThatWasStoppedBeforeItsOverrunTakesTheQuotaOfAnOverrun(t *testing.T)
 	expectEqual(t, "power of the stopped job", s.sumPower("stopped"), 800)
 	s.expectDecision("critical", deferred, "QUOTA_EXCEEDED")
 }
+
+func TestOverrunKeepsItsQuotaUntilTheWindowOfTheWaiterIsNear(t *testing.T) {
+	for name, slack := range map[string]int64{"long slack": hour, "short slack": 10*minute + 4*second} {
+		t.Run(name, func(t *testing.T) {
+			s := newShardWithOverrun(t, 10*second, withoutSuspension)
+			s.submit("other/filler", 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform("p1"))
+			s.submit("waiter", 800, 2*second, slack+2*second, onPlatform("p1"))
+
+			s.advanceEndless("job", 10*minute-10*second)
+			expectEqual(t, "move", s.tasks["job"].Move, nil)
+			expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+			expectEqual(t, "has_placement", s.planner.ListQuotaWaiters("default")[0].HasPlacement, false)
+
+			s.advanceEndless("job", 7*second)
+			s.expectSave("job")
+			s.handOff("job", 10*minute)
+			s.advanceEndless("job", 4*second)
+			s.expectStatus("waiter", pb.Status_STATUS_STARTED)
+		})
+	}
+}
+
+func TestWaiterTakesTheQuotaOfAnOverrunWhileAnotherSavesForIt(t *testing.T) {
+	s := newShardWithOverrun(t, 10*second)
+	s.submit("other/job", 1500, second, hour, mayOverrun, withGracePeriod(30*second), onPlatform("p1"))
+	s.advance(second)
+	s.execute(s.newProgressCommand(s.tasks["other/job"], 3*second*1500*watt))
+
+	s.submit("waiter", 800, 2*second, hour, onPlatform("p1"))
+
+	s.expectReservedWindow("waiter", true)
+}
+
+func TestRequeuedCriticalTaskTakesQuotaAfterARunBeyondItsDuration(t *testing.T) {
+	s := newShardWithOverrun(t, 2500, asCritical)
+	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitCode: 1}))
+	s.expectStatus("job", pb.Status_STATUS_FAILED)
+	s.submit("batch", 800, hour, 2*hour, asBatch)
+
+	s.tryWithFinished(newRequeueCommand("job", nil))
+	s.advance(second)
+
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	expectEqual(t, "power of the batch job", s.sumPower("batch"), 0)
+}

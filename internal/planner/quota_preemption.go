@@ -131,7 +131,7 @@ func (p *Planner) getHeldLimits(owner *tenant) quota {
 // of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
 func mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
 	// A stop can discard the work of an overrun, which leaves only ExtraWork. Two such jobs would otherwise stop each other in turn until their deadlines.
-	hasLostOverrun := task.Spec.MayOverrun && task.ExtraWork > 0 && !mayOvertakeQuotaWaiters(task)
+	hasLostOverrun := task.Spec.MayOverrun && task.StartedAt != 0 && task.ExtraWork > 0 && !mayOvertakeQuotaWaiters(task)
 	return !ledger.IsOverrunning(task) && !hasLostOverrun && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
 }
 
@@ -210,13 +210,17 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 }
 
 // mergeRevisions returns one revision of each task in quotaVictims or displaced, without a reservation if either has none.
-func mergeRevisions(quotaVictims, displaced []*ledgerpb.Task) []*ledgerpb.Task {
+func (p *Planner) mergeRevisions(now int64, quotaVictims, displaced []*ledgerpb.Task) []*ledgerpb.Task {
 	for _, task := range displaced {
 		index := slices.IndexFunc(quotaVictims, func(victim *ledgerpb.Task) bool { return victim.Id == task.Id })
 		if index < 0 {
 			quotaVictims = append(quotaVictims, task)
 		} else if !holdsReservation(task) {
 			quotaVictims[index] = task
+		} else if victim := quotaVictims[index]; hasScheduledEviction(task) && ledger.IsStarted(victim) && victim.PendingStop == nil {
+			// The suspended instance keeps its footprint, so its eviction must stay scheduled.
+			victim.EvictorIds, victim.Decision = task.EvictorIds, p.state.Task(task.Id).Decision
+			p.deferOrStop(now, victim, lifecycle.GetCause(task))
 		}
 	}
 	return quotaVictims

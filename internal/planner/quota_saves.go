@@ -1,14 +1,16 @@
 package planner
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// A job that may not be suspended is fenced when it yields its quota. If it can save its state,
-// a move without a target does that first, and the other task waits for as long as its slack allows.
+// A job that may not be suspended is fenced when it yields its quota, and so is one that also yields its footprint.
+// If it can save its state, a move without a target does that first, and the other task waits for as long as its slack allows.
 
 // minUnsavedTime is the least run time, in milliseconds, that is worth a save. It keeps a job that has just restarted from delaying the other task again.
 const minUnsavedTime = 1_000
@@ -27,15 +29,46 @@ type quotaYield struct {
 	// waitEnd is the latest end of the wait, or 0 without one. saves holds the jobs that save their state during it.
 	waitEnd int64
 	saves   []*ledgerpb.Task
+	// retryTime, if not 0, is when to plan again. No task yields or saves before it.
+	retryTime int64
+}
+
+// computeQuotaYieldTime returns from when the holders in plan may yield to task, whose placement is nominee.
+// An overrunning job runs on until task is about to start, or until it must save its state for that start.
+func computeQuotaYieldTime(now int64, task *ledgerpb.Task, nominee *nomination, plan quotaYield) int64 {
+	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		return now
+	}
+	return nominee.profile[0].Start - minRetryDelay - (max(now, plan.waitEnd, nominee.saveEnd) - now)
+}
+
+// addEvictionSaves returns plan with a wait for those of its victims that displaced evicts and that
+// need power to save their state. Suspended for the quota, they could not handle their stop signals.
+func (p *Planner) addEvictionSaves(now int64, task *ledgerpb.Task, plan quotaYield, displaced []*ledgerpb.Task) quotaYield {
+	for _, victim := range plan.victims {
+		holder := p.state.Task(victim.Id)
+		isEvicted := slices.ContainsFunc(displaced, func(other *ledgerpb.Task) bool { return other.Id == holder.Id && hasScheduledEviction(other) })
+		if isEvicted && holder.Spec.StopGracePeriod > 0 {
+			p.addQuotaSave(now, &plan, holder, lifecycle.ComputeExpiry(task)-now)
+		}
+	}
+	return plan
+}
+
+// addQuotaSave makes plan wait for a save of holder, if that needs one before a fence and slack allows it.
+func (p *Planner) addQuotaSave(now int64, plan *quotaYield, holder *ledgerpb.Task, slack int64) {
+	if slack > minQuotaWaitSlack && p.needsQuotaSave(now, holder) {
+		plan.victims, plan.saves = nil, append(plan.saves, holder)
+		plan.waitEnd = max(plan.waitEnd, now+min(p.estimateSaveTime(holder), slack-minQuotaWaitSlack))
+	}
 }
 
 // planQuotaYield is the only way to take quota from holders. slack is the milliseconds
 // until the task that needs it expires, and blockingCause is that task's. It changes nothing.
 func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) (plan quotaYield) {
 	for _, holder := range holders {
-		if slack > minQuotaWaitSlack && p.needsQuotaSave(now, holder) {
-			plan.saves = append(plan.saves, holder)
-			plan.waitEnd = max(plan.waitEnd, now+min(p.estimateSaveTime(holder), slack-minQuotaWaitSlack))
+		if holder.Spec.ForbidSuspension || isSavingForQuota(holder) {
+			p.addQuotaSave(now, &plan, holder, slack)
 		}
 	}
 	if plan.waitEnd == 0 {
@@ -46,12 +79,12 @@ func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int6
 	return plan
 }
 
-// needsQuotaSave reports whether taking the task's quota now would discard work that a save can still keep.
+// needsQuotaSave reports whether a fence of the task now would discard work that a save can still keep.
 func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
 	if isSavingForQuota(task) {
 		return now < task.Move.StartedAt+p.estimateSaveTime(task)
 	}
-	return ledger.IsStarted(task) && task.Spec.ForbidSuspension && !task.HasJobEnded && canSaveOnRequest(now, task) &&
+	return ledger.IsStarted(task) && !task.HasJobEnded && canSaveOnRequest(now, task) &&
 		lifecycle.IsConnected(p.state, task.Cell) && now >= p.migrations.GetRetryTime(task.Id) &&
 		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence)/task.Spec.Power >= minUnsavedTime
 }
@@ -73,9 +106,17 @@ func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, bl
 	}
 }
 
+// mayAwaitQuotaSaves reports whether the waiter of task may need saves of other tasks, which only its retry begins.
+func mayAwaitQuotaSaves(w *waiter, task *ledgerpb.Task) bool {
+	return w.tier == tierOverQuota && (task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || w.owner.hasOverrunningHolder())
+}
+
 // awaitQuotaYield begins the wait of plan, if it has one, and has the task, which is a waiter, try again soon.
 func (p *Planner) awaitQuotaYield(now int64, task *ledgerpb.Task, plan quotaYield) {
 	w := p.backlog.waiters[task.Id]
+	if plan.retryTime != 0 {
+		p.setRetry(w, min(w.retry.getKey(), plan.retryTime))
+	}
 	switch slack := lifecycle.ComputeExpiry(task) - now; {
 	case plan.waitEnd != 0:
 		p.startQuotaSaves(now, plan)

@@ -1,0 +1,71 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A task whose window an overrunning job still occupies is planned again, and may then find another cell.
+// If it lacks the slack for that, its window evicts the job.
+
+// isLastWindow reports whether a pending task would expire before it is planned again, if its window from start on is occupied.
+func isLastWindow(task *ledgerpb.Task, start int64) bool {
+	waiting := lifecycle.CopyTask(task)
+	waiting.Reservation = nil
+	return lifecycle.ComputeExpiry(waiting) <= start+maxVacancyDelay+minRetryDelay
+}
+
+// mustYieldMemory reports whether instance is an overrunning job that the advance reservation of booking evicts if it lacks memory.
+func mustYieldMemory(instance, booking *ledgerpb.Task) bool {
+	return ledger.IsOverrunning(instance) && !instance.HasJobEnded && instance.Spec.MemoryBytes > 0 &&
+		booking.Spec.MemoryBytes > 0 && isLastWindow(booking, booking.Reservation[0].Start)
+}
+
+// newMemoryEvictionCause returns the cause of an eviction of task for a window that lacks missingBytes of memory.
+func newMemoryEvictionCause(task *ledgerpb.Task, missingBytes int64) lifecycle.Cause {
+	requested := task.Spec.MemoryBytes
+	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_PREEMPTED, umbrav1.Resource_RESOURCE_MEMORY, requested, max(0, requested-missingBytes))
+}
+
+func (p *Planner) hasOverruns(cell *cellEntry) bool {
+	_, isFound := p.overrunCounts.Get(cell.name)
+	return isFound
+}
+
+// extendOverrunOccupations makes the overrunning candidates hold their footprints until they are evicted.
+// A task that waited for their saves could otherwise start after their extensions, and so evict none of them.
+func (c *cellPlan) extendOverrunOccupations() {
+	for index := range c.candidates {
+		if candidate := &c.candidates[index]; candidate.canEvict && candidate.isRunning {
+			c.budget.RemoveGrant(c.getOccupation(candidate))
+			candidate.isUnbounded = true
+			c.budget.AddGrant(c.getOccupation(candidate))
+		}
+	}
+}
+
+// scheduleOverrunEviction schedules the eviction of task, a new record of an overrunning job,
+// if it must yield its memory to a window that begins within its next extension and its save time.
+func (p *Planner) scheduleOverrunEviction(now int64, task *ledgerpb.Task) {
+	if task.Spec.MemoryBytes == 0 || p.findEvictionTime(now, task) != Never {
+		return
+	}
+	cell := p.state.Cell(task.Cell)
+	end := now + computeExtension(now, task.Spec, computeRunTime(now, task)) + getStopReserve(task.Spec) + p.estimateSaveTime(task)
+	start := max(now, ledger.GetOccupation(p.state.Task(task.Id), task.Cell).End)
+	shortfall, time := cell.Timeline.FindShortfall(timeline.Grant{Start: start, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
+	if time >= end {
+		return
+	}
+	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
+	for booking := range cell.Tasks() {
+		if ledger.HasAdvanceReservation(booking) && booking.Reservation[0].Start == time && mustYieldMemory(task, booking) {
+			p.addEvictor(task, booking.Id)
+			p.deferOrStop(now, task, newMemoryEvictionCause(task, shortfall.GetDeficit()))
+			return
+		}
+	}
+}
