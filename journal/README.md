@@ -252,6 +252,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
 | A task starts on a shard that its cancellation has not reached | [bug-start-overtakes-cancellation](bug-start-overtakes-cancellation.md) |
+| A window 10 minutes ahead stopped an overrunning job | [bug-distant-window-stops-overrun](bug-distant-window-stops-overrun.md) |
+| A requeued critical task took no quota | [bug-requeued-critical-takes-no-quota](bug-requeued-critical-takes-no-quota.md) |
+| A task that needed the quota and the memory of one job never started | [bug-quota-victim-loses-scheduled-eviction](bug-quota-victim-loses-scheduled-eviction.md) |
+| An overrunning job got an accepted task rejected | [bug-overrun-takes-memory-of-booking](bug-overrun-takes-memory-of-booking.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |
 | A restarted overrun lost half of a grace period that fitted | [bug-restarted-overrun-loses-grace](bug-restarted-overrun-loses-grace.md) |
 | An overrunning job that may not be suspended kept its quota | [bug-unsuspendable-overrun-keeps-quota](bug-unsuspendable-overrun-keeps-quota.md) |
