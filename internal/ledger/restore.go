@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -31,6 +35,35 @@ func (s *State) PredatesRestore(id uint64) bool { return id < s.restoreSequence 
 // Such a task must not finish yet, since only a live task adopts a checkpoint and its outputs.
 func (s *State) MayAdoptData(task *ledgerpb.Task) bool {
 	return task != nil && s.PredatesRestore(task.Id) && NeedsObject(task.Spec)
+}
+
+// GetPendingRestoreTime returns the time of a restore that still waits for an inventory, or 0.
+func (s *State) GetPendingRestoreTime() int64 {
+	if !s.IsReconciling() {
+		return 0
+	}
+	report := &umbrav1.RestoreReport{}
+	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	if report.CellsWithoutInventory == 0 {
+		return 0
+	}
+	return report.RestoreTime.AsTime().UnixMilli()
+}
+
+// HasCountersOfBackup reports whether finished is from the backup of the restore at restoreTime, which has not raised its counters.
+func HasCountersOfBackup(finished *ledgerpb.Task, restoreTime int64) bool {
+	return finished.SubmittedAt < restoreTime && finished.Revision < uint64(restoreTime)
+}
+
+// MayHaveLostRequeue reports whether an inventory may yet show a requeue of task, whose
+// record is then older than one that clients have seen. pendingRestoreTime is from GetPendingRestoreTime.
+func MayHaveLostRequeue(task *ledgerpb.Task, pendingRestoreTime int64) bool {
+	return IsRequeueable(task) && HasCountersOfBackup(task, pendingRestoreTime)
+}
+
+// DescribePendingRestore returns the message with which a call about task is refused until the last inventory.
+func DescribePendingRestore(task *ledgerpb.Task) string {
+	return fmt.Sprintf("the shard is being restored, and a cell that has sent no inventory may have later changes of task %q", task.RequestId)
 }
 
 const (

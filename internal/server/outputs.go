@@ -36,6 +36,9 @@ func (s *dataRelay) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*l
 		return nil, nil, err
 	}
 	task := result.Tasks[0]
+	if !ledger.IsFinished(task) && ledger.NeedsObject(task.Spec) && task.SubmittedAt < result.PendingRestoreTime {
+		return nil, nil, status.Error(codes.Unavailable, ledger.DescribePendingRestore(task))
+	}
 	object, err := s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: task.Id}})
 	if err == nil && object == nil && ledger.IsFinished(task) && len(task.Checkpoint.GetContent().GetResultTree()) > 0 {
 		err = explainMissingData(task)

@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -171,6 +172,7 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 		return nil, err
 	}
 	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, query, request, func(_ uint32, page *shardpb.QueryResult) int {
+		conversionErr = cmp.Or(conversionErr, submission.CheckLostRequeues(page))
 		for _, task := range page.Tasks {
 			converted, err := s.convertTask(getCaller(ctx), task, page.Time)
 			response.Tasks, conversionErr = append(response.Tasks, converted), cmp.Or(conversionErr, err)

@@ -28,7 +28,7 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 			result.Sequence = state.Sequence()
 			result.Time = now
 			result.SlotFence = state.SlotFence()
-			result.Reconciling = state.IsReconciling()
+			result.Reconciling, result.PendingRestoreTime = state.IsReconciling(), state.GetPendingRestoreTime()
 			isComplete = r.core.queryState(query, page, result)
 		}, func(err error) { done <- err })
 	}, done)

@@ -52,7 +52,10 @@ func listDependencyKeys(command *ledgerpb.Command, finished *ledgerpb.Task) iter
 // executeCommand answers a command from finished, the finished task or pointer that it names, or else runs it in the planner.
 func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledgerpb.Task) (result *ledgerpb.Result, err error) {
 	command := queued.command
-	switch {
+	switch submit := command.GetSubmit(); {
+	// The import of a pointer reaches no client, and a forced finish needs it.
+	case finished != nil && submit != nil && (!submit.HasOwner || submit.ForwardTo == nil) && ledger.MayHaveLostRequeue(finished, c.state.GetPendingRestoreTime()):
+		result = refuseUntilInventories(finished)
 	case finished != nil && getAmendment(command) == nil:
 		result = c.planner.RecordAnswer(now, command, finished, answerFromFinishedTask(command, finished))
 	case finished != nil && finished.Status != ledgerpb.Status_STATUS_FORWARDED && !c.hasExpired(finished, now):
@@ -68,6 +71,10 @@ func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledger
 	}
 	c.collectChanges()
 	return result, err
+}
+
+func refuseUntilInventories(finished *ledgerpb.Task) *ledgerpb.Result {
+	return &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_EXHAUSTED, Message: ledger.DescribePendingRestore(finished)}
 }
 
 // executeWithDependencies gives the planner finished, which may be nil, and the command's finished
@@ -100,6 +107,13 @@ func (c *Core) executeWithDependencies(now int64, queued *queuedCommand, finishe
 	}
 	for index, key := range unread {
 		tasks[key.RequestID] = dependencies[index]
+	}
+	if restoreTime := c.state.GetPendingRestoreTime(); restoreTime != 0 {
+		for key := range listDependencyKeys(queued.command, finished) {
+			if task := tasks[key.RequestID]; task != nil && ledger.MayHaveLostRequeue(task, restoreTime) && c.state.FindTask(key.Tenant, key.RequestID) == nil {
+				return refuseUntilInventories(task), nil
+			}
+		}
 	}
 	if finished != nil {
 		tasks[finished.RequestId] = finished

@@ -80,8 +80,7 @@ func toTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {
 
 // HasCountersOfBackup reports whether finished is from the backup of the last restore, which has not raised its counters.
 func (m *Manager) HasCountersOfBackup(finished *ledgerpb.Task) bool {
-	restoreTime := m.readReportSummary().GetRestoreTime().AsTime().UnixMilli()
-	return finished.SubmittedAt < restoreTime && finished.Revision < uint64(restoreTime)
+	return ledger.HasCountersOfBackup(finished, m.readReportSummary().GetRestoreTime().AsTime().UnixMilli())
 }
 
 // ReportRepeatedRequeue makes transaction list task among those that may run again.

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -31,7 +33,17 @@ func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 	if err == nil && len(result.Tasks) == 0 {
 		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
 	}
-	return result, shard, err
+	return result, shard, cmp.Or(err, CheckLostRequeues(result))
+}
+
+// CheckLostRequeues returns an Unavailable error if a restore may yet requeue a task of result, which may be nil.
+func CheckLostRequeues(result *shardpb.QueryResult) error {
+	for _, task := range result.GetTasks() {
+		if ledger.MayHaveLostRequeue(task, result.PendingRestoreTime) {
+			return status.Error(codes.Unavailable, ledger.DescribePendingRestore(task))
+		}
+	}
+	return nil
 }
 
 // queryOwner runs query on the home shard of key, and then on the shard that its pointer names.

@@ -615,10 +615,12 @@ type QueryResult struct {
 	// With Query.include_quota_uses, what each of the first critical tasks that lack only quota would add.
 	CriticalClaims []*ledgerpb.Quota `protobuf:"bytes,123,rep,name=critical_claims,json=criticalClaims,proto3" json:"critical_claims,omitempty"`
 	// With Query.include_quota_uses, the first tasks that wait for quota, and some that hold it.
-	QuotaWaiters  []*ledgerpb.QuotaUse `protobuf:"bytes,124,rep,name=quota_waiters,json=quotaWaiters,proto3" json:"quota_waiters,omitempty"`
-	QuotaHolders  []*ledgerpb.QuotaUse `protobuf:"bytes,125,rep,name=quota_holders,json=quotaHolders,proto3" json:"quota_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QuotaWaiters []*ledgerpb.QuotaUse `protobuf:"bytes,124,rep,name=quota_waiters,json=quotaWaiters,proto3" json:"quota_waiters,omitempty"`
+	QuotaHolders []*ledgerpb.QuotaUse `protobuf:"bytes,125,rep,name=quota_holders,json=quotaHolders,proto3" json:"quota_holders,omitempty"`
+	// The time of a restore that still waits for an inventory, or 0.
+	PendingRestoreTime int64 `protobuf:"varint,126,opt,name=pending_restore_time,json=pendingRestoreTime,proto3" json:"pending_restore_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -831,6 +833,13 @@ func (x *QueryResult) GetQuotaHolders() []*ledgerpb.QuotaUse {
 		return x.QuotaHolders
 	}
 	return nil
+}
+
+func (x *QueryResult) GetPendingRestoreTime() int64 {
+	if x != nil {
+		return x.PendingRestoreTime
+	}
+	return 0
 }
 
 // CellSummary is a cell's record with the totals that other records imply.
@@ -1222,7 +1231,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xaf\t\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xe1\t\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1251,7 +1260,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\vreclaimable\x18z \x01(\v2\x13.umbra.ledger.QuotaR\vreclaimable\x12<\n" +
 	"\x0fcritical_claims\x18{ \x03(\v2\x13.umbra.ledger.QuotaR\x0ecriticalClaims\x12;\n" +
 	"\rquota_waiters\x18| \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaWaiters\x12;\n" +
-	"\rquota_holders\x18} \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaHolders\"\xcf\x03\n" +
+	"\rquota_holders\x18} \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaHolders\x120\n" +
+	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTime\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +

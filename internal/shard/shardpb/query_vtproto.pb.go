@@ -656,6 +656,13 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingRestoreTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingRestoreTime))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.QuotaHolders) > 0 {
 		for iNdEx := len(m.QuotaHolders) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.QuotaHolders[iNdEx]).(interface {
@@ -1962,6 +1969,9 @@ func (m *QueryResult) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PendingRestoreTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingRestoreTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4154,6 +4164,25 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingRestoreTime", wireType)
+			}
+			m.PendingRestoreTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingRestoreTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
