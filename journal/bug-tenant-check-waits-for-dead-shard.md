@@ -6,8 +6,9 @@
 
 **Cause.** The check for a misspelled tenant reads every shard. It retried for the full timeout, and then ignored its error.
 
-**Fix.** The check ends after 5 s. A shorter timeout would skip it on a cluster that is only slow, since an unknown name takes a read of every page of tokens.
+**Fix.** The check sets `existence_only`. The server then answers at the first token, quota or task that names the tenant, and at once if its probe shows some shards as down.
+A timeout of 5 s alone, the first fix, still delayed every such command. It remains for a server of an earlier release, and for the seconds before the probe fails.
 
-**Cost.** Such a command still waits those 5 s; one with the tenant's token does not. An outage of over 5 s lets a misspelled name pass.
+**Cost.** One API field. A misspelled name passes while a shard is down.
 
-**Test.** `TestTenantCheckDoesNotWaitForADeadShard`.
+**Tests.** `TestExistenceOfATenantNeedsNoDeadShard` and `TestTenantCheckDoesNotWaitForADeadShard`.

@@ -21,7 +21,7 @@ import (
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.
 const developmentTenant = "example"
 
-// tenantCheckTimeout bounds requireTenant, which needs every shard although the command may need only one.
+// tenantCheckTimeout bounds requireTenant if the server has yet to notice that a shard is down, or runs an earlier release.
 const tenantCheckTimeout = 5 * time.Second
 
 // newClientGroup is newGroup with --config and --json for every subcommand.
@@ -144,7 +144,7 @@ func (c *connection) requireTenant(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, tenantCheckTimeout)
 	defer cancel()
 	// The command itself reports any other failure.
-	if response, _ := c.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{Tenant: name}); response.GetUnknown() {
+	if response, _ := c.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{Tenant: name, ExistenceOnly: true}); response.GetUnknown() {
 		return status.Errorf(codes.NotFound, "tenant %q does not exist: it has no token, quota or task; 'umbra tenant create' makes one", name)
 	}
 	return nil

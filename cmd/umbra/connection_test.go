@@ -15,7 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
-// unavailableTenants retries for 30 s, as a client does while a shard is down.
+// unavailableTenants retries for 30 s, as a client of an earlier server does while a shard is down.
 type unavailableTenants struct{ umbrav1.TenantServiceClient }
 
 func (unavailableTenants) GetTenant(ctx context.Context, _ *umbrav1.GetTenantRequest, _ ...grpc.CallOption) (*umbrav1.GetTenantResponse, error) {

@@ -254,7 +254,7 @@ func (s *Server) registerServices() {
 	agentpb.RegisterInputServiceServer(s.gateway, &inputService{dataRelay: s.data})
 	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{directoryCache: s.directoryCache})
 	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{platformAssigner: s.platforms, publisherWarnings: rate.Sometimes{Interval: time.Minute}})
-	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies})
+	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies, isShardAvailable: s.submissions.IsAvailable})
 	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{policyClient: s.policies})
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
 	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{localReplicas: s.localReplicas, ledgerClock: s.ledgerClock, policies: s.policies, platforms: s.platforms})

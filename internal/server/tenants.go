@@ -3,9 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +27,7 @@ const joulesPerWattHour = 3600
 type tenantService struct {
 	umbrav1.UnimplementedTenantServiceServer
 	policyClient
+	isShardAvailable func(shard uint32) bool
 }
 
 func (s *tenantService) SetQuota(ctx context.Context, request *umbrav1.SetQuotaRequest) (*umbrav1.SetQuotaResponse, error) {
@@ -45,6 +48,13 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 	if err != nil {
 		return nil, err
 	}
+	if request.ExistenceOnly {
+		if s.hasPartialOutage() {
+			return &umbrav1.GetTenantResponse{Tenant: tenant}, nil
+		}
+		isUnknown, err := s.isTenantUnknown(ctx, tenant)
+		return &umbrav1.GetTenantResponse{Tenant: tenant, Unknown: isUnknown}, err
+	}
 	own, ownErr := s.escrow.ReadTotalQuota(ctx, tenant)
 	policy, policyErr := s.shards.ReadPolicy(ctx, 0)
 	current, err := s.readView(ctx)
@@ -61,13 +71,9 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 		quota.AddAmounts(held, account.Held)
 		addUsage(usage, account.Usage)
 	}
-	isUnknown := getCaller(ctx).role != roleTenant && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant}) && held.LiveTasks == 0 && proto.Equal(usage, &umbrav1.Usage{Tenant: tenant})
-	if isUnknown {
-		hasToken, err := s.hasToken(ctx, tenant)
-		if err != nil {
-			return nil, err
-		}
-		isUnknown = !hasToken
+	isUnknown, err := s.isTenantUnknown(ctx, tenant)
+	if err != nil {
+		return nil, err
 	}
 	limit, load := convert.ToAPIQuota(total), convert.ToAPIQuota(held)
 	return &umbrav1.GetTenantResponse{
@@ -84,6 +90,56 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 			StorageBytes:            computeRemaining(limit.StorageBytes, load.StorageBytes),
 		},
 	}, nil
+}
+
+// hasPartialOutage reports whether the last probes of some shards have failed, but not of all, as they do on a server that is only slow.
+func (s *tenantService) hasPartialOutage() bool {
+	first := s.isShardAvailable(0)
+	for shard := range s.loadView().ShardCount {
+		if s.isShardAvailable(shard) != first {
+			return true
+		}
+	}
+	return false
+}
+
+// errTenantMayExist ends the reads of isTenantUnknown.
+var errTenantMayExist = errors.New("the tenant may exist")
+
+// isTenantUnknown reports whether no token, quota, task or stored data names tenant. It returns false at the first that does.
+func (s *tenantService) isTenantUnknown(ctx context.Context, tenant string) (bool, error) {
+	if getCaller(ctx).role == roleTenant {
+		return false, nil
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	startRead := func(findsTenant func() (bool, error)) {
+		reads.Go(func() error {
+			isFound, err := findsTenant()
+			if err == nil && isFound {
+				return errTenantMayExist
+			}
+			return err
+		})
+	}
+	startRead(func() (bool, error) { return s.hasToken(ctx, tenant) })
+	startRead(func() (bool, error) {
+		own, err := s.escrow.ReadTotalQuota(ctx, tenant)
+		return !proto.Equal(own, &ledgerpb.Quota{Tenant: tenant}), err
+	})
+	for shard := range s.loadView().ShardCount {
+		startRead(func() (bool, error) {
+			account, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}})
+			usage := &umbrav1.Usage{}
+			for _, row := range account.GetUsage() {
+				addUsage(usage, row)
+			}
+			return account.GetHeld().GetLiveTasks() > 0 || !proto.Equal(usage, &umbrav1.Usage{}), err
+		})
+	}
+	if err := reads.Wait(); !errors.Is(err, errTenantMayExist) {
+		return err == nil, err
+	}
+	return false, nil
 }
 
 func (s *tenantService) hasToken(ctx context.Context, tenant string) (bool, error) {

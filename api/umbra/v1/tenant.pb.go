@@ -310,7 +310,9 @@ func (x *Usage) GetPeakMemoryBytes() int64 {
 type GetTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default: the token's tenant.
-	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Return only tenant and unknown, and do not wait for a shard that is down while others serve. unknown is then false.
+	ExistenceOnly bool `protobuf:"varint,2,opt,name=existence_only,json=existenceOnly,proto3" json:"existence_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *GetTenantRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *GetTenantRequest) GetExistenceOnly() bool {
+	if x != nil {
+		return x.ExistenceOnly
+	}
+	return false
 }
 
 type GetTenantResponse struct {
@@ -804,9 +813,10 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\t \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
 	"\x11peak_memory_bytes\x18\n" +
-	" \x01(\x03R\x0fpeakMemoryBytes\"*\n" +
+	" \x01(\x03R\x0fpeakMemoryBytes\"Q\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xe5\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
+	"\x0eexistence_only\x18\x02 \x01(\bR\rexistenceOnly\"\xe5\x01\n" +
 	"\x11GetTenantResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
 	"\x05quota\x18\x02 \x01(\v2\x0f.umbra.v1.QuotaR\x05quota\x12\"\n" +
