@@ -6,8 +6,9 @@
 
 **Cause.** That agent reports no `outputs_ahead_count`, and an upgraded server sets no `state_epoch`, so [neither mark](bug-requeue-repeats-outputs.md) was present.
 
-**Fix.** `AcceptResult` infers the count for a failure on such an agent: the outputs that the result adds to the task's resume point. The state of a call in explicit mode covers them.
+**Fix.** `AcceptResult` infers the count for a failure that lacks `counts_outputs_ahead`: the outputs that the result adds to the task's resume point. The state of a call in explicit mode covers them.
+The agent saves that flag with the exit. The first fix went by the agent's present release, and so missed a result that was stored before its upgrade and reported afterwards.
 
-**Cost.** A requeue is also refused if the job failed there while a checkpoint with those outputs was still unacknowledged. A result that an agent stored before its upgrade, and reports only afterwards, gets no count; a drain before the upgrade leaves none.
+**Cost.** A requeue is also refused if the job failed there while a checkpoint with those outputs was still unacknowledged. One field of the exit report.
 
 **Test.** `TestOutputsThatAnEarlierAgentAddsToAFailureAreAhead`.

@@ -97,7 +97,7 @@ func TestRequeueResumesOnlyFromAStateThatCoversTheOutputs(t *testing.T) {
 			result.Content.StateTree, result.Content.ResultTree = []byte(test.stateTree), []byte("result")
 			result.WorkDone, result.OutputCount, result.OutputsAheadCount = 1e9, test.outputCount, test.outputsAheadCount
 			result.NewOutputs = []*umbrav1.Output{{}, {}}[:test.outputCount]
-			exit := &pb.ExitReport{Instance: version.Instance, ExitCode: 1, WorkDone: 2e9, Result: result, Receipts: version.Receipts}
+			exit := &pb.ExitReport{Instance: version.Instance, ExitCode: 1, WorkDone: 2e9, Result: result, Receipts: version.Receipts, CountsOutputsAhead: true}
 			d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: exit}}, pb.Refusal_REFUSAL_NONE)
 			changes := d.planner.TakeChanges()
 			failed := changes[slices.IndexFunc(changes, func(change *ledger.Change) bool {

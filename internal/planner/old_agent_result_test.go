@@ -16,12 +16,14 @@ func TestOutputsThatAnEarlierAgentAddsToAFailureAreAhead(t *testing.T) {
 		mode                      umbrav1.CheckpointMode
 		stateTree                 string
 		addedCount, expectedCount uint64
+		countsOutputsAhead        bool
 	}{
-		"no added output":                       {newEarlierDataPlane, automatic, "state", 0, 0},
-		"outputs beside the acknowledged state": {newEarlierDataPlane, explicit, "state", 2, 2},
-		"outputs beside an unacknowledged one":  {newEarlierDataPlane, automatic, "later", 2, 2},
-		"outputs of an unacknowledged call":     {newEarlierDataPlane, explicit, "later", 2, 0},
-		"upgraded agent":                        {newConfirmingDataPlane, automatic, "state", 2, 0},
+		"no added output":                       {newEarlierDataPlane, automatic, "state", 0, 0, false},
+		"outputs beside the acknowledged state": {newEarlierDataPlane, explicit, "state", 2, 2, false},
+		"outputs beside an unacknowledged one":  {newEarlierDataPlane, automatic, "later", 2, 2, false},
+		"outputs of an unacknowledged call":     {newEarlierDataPlane, explicit, "later", 2, 0, false},
+		"upgraded agent":                        {newConfirmingDataPlane, automatic, "state", 2, 0, true},
+		"result from before the upgrade":        {newConfirmingDataPlane, explicit, "state", 2, 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := test.newDataPlane(t)
@@ -36,7 +38,7 @@ func TestOutputsThatAnEarlierAgentAddsToAFailureAreAhead(t *testing.T) {
 			result.OutputCount, result.NewOutputs = 1+test.addedCount, []*umbrav1.Output{{}, {}}[:test.addedCount]
 			d.planner.TakeChanges()
 
-			exit := &pb.ExitReport{Instance: version.Instance, ExitCode: -1, Failure: "timeout", Result: result, Receipts: version.Receipts}
+			exit := &pb.ExitReport{Instance: version.Instance, ExitCode: -1, Failure: "timeout", Result: result, Receipts: version.Receipts, CountsOutputsAhead: test.countsOutputsAhead}
 			d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: exit}}, pb.Refusal_REFUSAL_NONE)
 
 			changes := d.planner.TakeChanges()

@@ -155,7 +155,7 @@ func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
 func (c *Cell) sealExit(j *job) {
 	j.commit.isCaptured = true
 	if j.commit.content != nil {
-		j.exit.Result = j.describeCommit()
+		j.exit.Result, j.exit.CountsOutputsAhead = j.describeCommit(), true
 	}
 	c.effects.SaveExit(j.exit)
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED

@@ -114,8 +114,25 @@ func TestSavedFailureKeepsTheWorkOfItsState(t *testing.T) {
 	restarted.replicate("a", "b")
 
 	exit := takeReport(restarted, (*pb.Report).GetExit)
-	if exit.Failure != "missing" || exit.Result.WorkDone != 100*watt*2*second || exit.Result.OutputsAheadCount != 1 {
+	if exit.Failure != "missing" || exit.Result.WorkDone != 100*watt*2*second || exit.Result.OutputsAheadCount != 1 || !exit.CountsOutputsAhead {
 		t.Errorf("exit = %v, expected a failure whose result has 2 s of work and one output ahead", exit)
+	}
+}
+
+func TestSavedFailureOfAnEarlierReleaseIsReportedWithoutACount(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startLimitedProgram()
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Code: 1})
+	h.cell.Advance(h.now)
+	h.complete(core.OperationCapture, core.Result{Content: newContent(1, 1)})
+	h.savedExits[1].CountsOutputsAhead = false
+
+	restarted := newDisconnectedHarness(t, core.Config{Exits: []*pb.ExitReport{h.savedExits[1]}})
+	restarted.connect(task, object)
+	restarted.replicate("a", "b")
+
+	if exit := takeReport(restarted, (*pb.Report).GetExit); exit.Result == nil || exit.CountsOutputsAhead {
+		t.Errorf("exit = %v, expected a result without counts_outputs_ahead", exit)
 	}
 }
 

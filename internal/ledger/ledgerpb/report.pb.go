@@ -962,9 +962,11 @@ type ExitReport struct {
 	// With interrupted: the instance ended after its stop signal, which is no fault of its cell either.
 	WasSignalled bool `protobuf:"varint,71,opt,name=was_signalled,json=wasSignalled,proto3" json:"was_signalled,omitempty"`
 	// If set, it replaces Task.usage.
-	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Usage *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
+	CountsOutputsAhead bool `protobuf:"varint,160,opt,name=counts_outputs_ahead,json=countsOutputsAhead,proto3" json:"counts_outputs_ahead,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExitReport) Reset() {
@@ -1079,6 +1081,13 @@ func (x *ExitReport) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *ExitReport) GetCountsOutputsAhead() bool {
+	if x != nil {
+		return x.CountsOutputsAhead
+	}
+	return false
 }
 
 // MoveProgressReport states that a transfer of a move attempt is in progress, and asks to extend Move.expires_at.
@@ -2035,7 +2044,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xf8\x03\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xab\x04\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2049,7 +2058,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12#\n" +
 	"\rwas_signalled\x18G \x01(\bR\fwasSignalled\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"k\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
+	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\"k\n" +
 	"\x12MoveProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\x8b\x01\n" +

@@ -22,7 +22,7 @@ func (m *Manager) AcceptResult(transaction *ledgerpb.Transaction, task *ledgerpb
 		return ledgerpb.Refusal_REFUSAL_NONE
 	}
 	result := exit.Result
-	if (exit.ExitCode != 0 || exit.Failure != "") && !ledger.IsAgentUpgraded(m.state.Cell(task.Cell).Record) {
+	if (exit.ExitCode != 0 || exit.Failure != "") && !exit.CountsOutputsAhead {
 		result = ledger.CopyMessage(result)
 		result.OutputsAheadCount = max(result.OutputsAheadCount, inferOutputsAhead(task, result))
 	}
