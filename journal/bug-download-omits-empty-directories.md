@@ -9,6 +9,6 @@
 **Fix.** With `include_empty_directories`, it also lists each empty directory, with a name that ends in `/`. The command line and the Python client set the field for every download, and so does the Go client's
 `ListOutputsWithDirectories`. It is not the API's default, because a released client would write a listed directory as a file.
 
-**Cost.** One API field, and one more round trip to the holder for each page. A server of an earlier release lists no directory, and [neither does a holder](bug-old-holder-hides-empty-directories.md).
+**Cost.** One API field, and one more round trip to the holder for each page. A server of an earlier release lists no directory, and a holder of one [needs a second connection](bug-old-holder-hides-empty-directories.md).
 
 **Tests.** The `download` case of `TestConsumerSeesEmptyOutputDirectories`, and `test_download_creates_empty_directories` of the Python client.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -186,8 +187,17 @@ func (a *relayedInput) ListFiles() (files []checkpoint.FileInfo, err error) {
 	return files, err
 }
 
-// ListEmptyDirectories returns none, since only a holder of 0.1.0 needs a relay.
-func (a *relayedInput) ListEmptyDirectories() ([]string, error) { return nil, nil }
+func (a *relayedInput) ListEmptyDirectories() (paths []string, err error) {
+	a.request.ListsEmptyDirectories = true
+	defer func() { a.request.ListsEmptyDirectories = false }()
+	err = a.ReadFile("", 0, func(entry []byte) error {
+		if path, isDirectory := strings.CutSuffix(string(entry), "/"); isDirectory {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths, err
+}
 
 func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) error {
 	a.request.Path, a.request.Offset = []byte(path), offset

@@ -26,7 +26,11 @@ const (
 
 // RemoteTree reads individual files from a peer. It is not safe for concurrent
 // use, and must be closed.
-type RemoteTree struct{ stream *stream }
+type RemoteTree struct {
+	stream *stream
+	// fetchManifest is nil if the holder would refuse this reader a fetch.
+	fetchManifest func() (*manifest, error)
+}
 
 // OpenTree connects to one tree of a version on holder. The tree stays
 // readable until it is closed or ctx ends, even if the version is released.
@@ -35,7 +39,12 @@ func (t *Transport) OpenTree(ctx context.Context, holder Peer, id ObjectID, vers
 	if kind == StateTree {
 		operation = pb.Operation_OPERATION_READ_STATE
 	}
-	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(operation))
+	transfer := t.newTransfer(id, version, priority)
+	tree, err := t.openRemoteTree(ctx, holder, transfer.newHello(operation))
+	if err == nil {
+		tree.fetchManifest = func() (*manifest, error) { return transfer.fetchManifest(ctx, holder, kind) }
+	}
+	return tree, err
 }
 
 // OpenLogs connects to the log directory on peer of the instance that writes or
@@ -53,7 +62,7 @@ func (t *Transport) openRemoteTree(ctx context.Context, peer Peer, hello *pb.Hel
 		s.close()
 		return nil, err
 	}
-	return &RemoteTree{s}, nil
+	return &RemoteTree{stream: s}, nil
 }
 
 // Close ends the connection.
@@ -190,7 +199,7 @@ func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
 		reply := &pb.Reply{}
 		switch {
 		case query.ListsEmptyDirectories:
-			err = writeDirectoryList(frames, tree)
+			reply.ListsEmptyDirectories, err = true, writeDirectoryList(frames, tree)
 		case len(query.Path) == 0:
 			err = writeFileList(frames, tree)
 		case query.IncludeSha256:

@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // newObjectDuringUpgrade returns an object with two holders of an earlier release on p0, and one that is upgraded on p1.
@@ -41,5 +47,39 @@ func TestOnlyATaskInputPrefersAnUpgradedHolderToANearOne(t *testing.T) {
 		if holders := newObjectDuringUpgrade().listInputHolders("p0", input); (holders[0].Name == "upgraded") != (input.Task != "") {
 			t.Errorf("holders of %v = %v, expected the upgraded one first only for a task's outputs", input, holders)
 		}
+	}
+}
+
+// objectTransport answers the queries of locateInput from one object.
+type objectTransport struct {
+	shardclient.Transport
+	object *storedObject
+}
+
+func (o objectTransport) Query(_ context.Context, _ uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
+	if name := query.GetCellRecord(); name != "" {
+		record := &ledgerpb.Cell{Agent: &ledgerpb.Agent{ConfirmsStops: strings.HasPrefix(name, "upgraded")}}
+		return &shardpb.QueryResult{Cells: []*shardpb.CellSummary{{Record: record}}}, nil
+	}
+	result := &shardpb.QueryResult{Objects: []*ledgerpb.Object{o.object.Object}}
+	for name, cell := range o.object.cells {
+		cell.Name, cell.Agent.ProtocolVersion = name, ledger.AgentProtocol
+		result.Cells = append(result.Cells, &shardpb.CellSummary{Record: cell})
+	}
+	return result, nil
+}
+
+func TestTaskInputGetsARelayAndOnlyUpgradedCachesDuringAnUpgrade(t *testing.T) {
+	shards := shardclient.Client{Transport: objectTransport{object: newObjectDuringUpgrade()}}
+	service := &inputService{dataRelay: &dataRelay{directoryCache: &directoryCache{shards: shards}}}
+	var source *agentpb.InputSource
+
+	for _, cell := range []string{"earlier-consumer", "upgraded-first", "upgraded-second"} {
+		request := &agentpb.LocateInputsRequest{Cell: cell, Platform: "p2", Task: &ledgerpb.TaskKey{}}
+		source = require.Value(service.locateInput(t.Context(), request, 0, &ledgerpb.Input{Task: "producer", SizeBytes: minTrackedBytes}, 0))
+	}
+
+	if len(source.Caches) != 1 || source.Caches[0].Cell != "upgraded-first" || source.OutputRelay == nil {
+		t.Errorf("source = %v, expected a relay, and only the cache of upgraded-first", source)
 	}
 }

@@ -100,7 +100,8 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 	holders := object.listInputHolders(request.Platform, input)
 	for _, holder := range holders {
 		source.Replicas = append(source.Replicas, &agentpb.InputHolder{Cell: holder.Name, Address: holder.Address})
-		if object.cells[holder.Name].GetAgent().GetProtocolVersion() >= ledger.AgentProtocol {
+		// An agent of 0.1.0 serves no consumer, and one of c299a07 does not show it the empty directories.
+		if cell := object.cells[holder.Name]; cell.GetAgent().GetProtocolVersion() >= ledger.AgentProtocol && (input.Task == "" || ledger.IsAgentUpgraded(cell)) {
 			continue
 		}
 		if relay := (&agentpb.ReadInputRequest{Cell: request.Cell, Task: request.Task, InputIndex: index}); input.Task == "" {
@@ -153,7 +154,7 @@ func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agent
 	return s.relayArtifact(stream.Context(), &shardpb.ArtifactKey{Tenant: task.Tenant, Name: input.Artifact}, request.Offset, send)
 }
 
-// relayTaskInput passes to send the file of input's producer that request names, or else the path of each of its files.
+// relayTaskInput passes to send the file of input's producer that request names, or else the path of each of its files or empty directories.
 func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *ledgerpb.Input, request *agentpb.ReadInputRequest, send func([]byte) error) error {
 	tree, err := s.openResult(ctx, func() (*storedObject, error) {
 		return s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: input.TaskId}})
@@ -164,6 +165,13 @@ func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *led
 	defer tree.Close()
 	if len(request.Path) > 0 {
 		return convertCellError(ctx, tree.ReadFile(string(request.Path), request.Offset, func(data []byte) error { return send(bytes.Clone(data)) }))
+	}
+	if request.ListsEmptyDirectories {
+		paths, err := tree.ListEmptyDirectories()
+		for index := 0; err == nil && index < len(paths); index++ {
+			err = send([]byte(paths[index] + "/"))
+		}
+		return convertCellError(ctx, err)
 	}
 	files, err := tree.ListFiles()
 	for index := 0; err == nil && index < len(files); index++ {

@@ -322,9 +322,11 @@ type ReadInputRequest struct {
 	InputIndex uint32 `protobuf:"varint,3,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
 	Offset     int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// For the outputs of a task, the file to read. Empty lists the files.
-	Path          []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Path []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// List the empty directories in place of the files, each with a final "/". An earlier server ignores it.
+	ListsEmptyDirectories bool `protobuf:"varint,6,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadInputRequest) Reset() {
@@ -390,6 +392,13 @@ func (x *ReadInputRequest) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *ReadInputRequest) GetListsEmptyDirectories() bool {
+	if x != nil {
+		return x.ListsEmptyDirectories
+	}
+	return false
 }
 
 type ReadInputResponse struct {
@@ -464,14 +473,15 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\foutput_relay\x18\x14 \x01(\v2\x1d.umbra.agent.ReadInputRequestR\voutputRelay\";\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9e\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd6\x01\n" +
 	"\x10ReadInputRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x04task\x18\x02 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
 	"\vinput_index\x18\x03 \x01(\rR\n" +
 	"inputIndex\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\fR\x04path\"'\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\x126\n" +
+	"\x17lists_empty_directories\x18\x06 \x01(\bR\x15listsEmptyDirectories\"'\n" +
 	"\x11ReadInputResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x01\n" +
 	"\fInputService\x12S\n" +

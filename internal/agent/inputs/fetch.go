@@ -127,15 +127,20 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRea
 		}
 	}
 	if source.Sha256 == "" {
-		return copyEmptyDirectories(tree, source.Path, root)
+		return copyEmptyDirectories(tree, source, root)
 	}
 	_, err = os.Stat(filepath.Join(directory, source.Path))
 	return err
 }
 
-// copyEmptyDirectories creates parent, which a task without outputs may lack, and the empty directories of tree below it.
-func copyEmptyDirectories(tree Tree, parent string, root *os.Root) error {
+// copyEmptyDirectories creates source.Path, which a task without outputs may lack, and the empty directories of tree below it.
+func copyEmptyDirectories(tree Tree, source *agentpb.InputSource, root *os.Root) error {
+	parent := source.Path
 	names, err := tree.ListEmptyDirectories()
+	// Only a server of an earlier release offers no relay for such a holder.
+	if errors.Is(err, checkpoint.ErrNoDirectoryList) && source.OutputRelay == nil {
+		err = nil
+	}
 	for _, name := range append(names, parent) {
 		if err == nil && strings.HasPrefix(name+"/", parent+"/") {
 			err = createDirectories(root, name)

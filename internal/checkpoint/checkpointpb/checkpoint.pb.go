@@ -988,8 +988,10 @@ type Reply struct {
 	// For a measurement, as in Measurement.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	IsMeasuring   bool  `protobuf:"varint,151,opt,name=is_measuring,json=isMeasuring,proto3" json:"is_measuring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The holder has understood Query.lists_empty_directories.
+	ListsEmptyDirectories bool `protobuf:"varint,152,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1067,6 +1069,13 @@ func (x *Reply) GetUnpackedBytes() int64 {
 func (x *Reply) GetIsMeasuring() bool {
 	if x != nil {
 		return x.IsMeasuring
+	}
+	return false
+}
+
+func (x *Reply) GetListsEmptyDirectories() bool {
+	if x != nil {
+		return x.ListsEmptyDirectories
 	}
 	return false
 }
@@ -1381,7 +1390,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectories\"f\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
-	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xac\x02\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xe5\x02\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
@@ -1389,7 +1398,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12\"\n" +
-	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuring\"i\n" +
+	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuring\x127\n" +
+	"\x17lists_empty_directories\x18\x98\x01 \x01(\bR\x15listsEmptyDirectories\"i\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
