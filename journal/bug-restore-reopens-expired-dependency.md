@@ -17,6 +17,11 @@ If none does, the stage stays finished, as it does when the ledger lacks its blo
 
 **Still open,** as `restore-loses-stage-requeue`. A stage that waited for a task which was submitted after the backup has no correct live state. That task's spec was only on the servers.
 Without a blocker the stage would start before its dependency, and behind the backup's task of that name it is rejected again, or revives that task, which was this bug.
-`TestRestoreKeepsTheRequeueOfAStageWhoseDependencyIsLost` is the expected failure. A blocker by request ID, which a later submission would satisfy, was not attempted.
+`TestRestoreKeepsTheRequeueOfAStageWhoseDependencyIsLost` is the expected failure.
+
+**Failed attempt: a blocker by request ID.** A prototype reopened the stage, kept the request IDs of its lost dependencies in a setting, and bound each to the next submission under it. The stage of the test above then stayed blocked.
+But a notice has only ids, so it does not name the lost dependency. Take a stage whose dependencies had succeeded (`done`) and been rejected (`first`) at the backup, and may both have expired since. Either only `first` was submitted again, or both were and only `done` was unfinished.
+Both histories give a notice with one lost id. Waiting for `first` alone started the stage while the second `done` still ran. Waiting for both left it blocked in the first history, where nobody submits `done` again, and a live stage cannot be requeued.
+Each is worse than a finished stage. Notices with the request IDs of all replaced dependencies might decide it, but have no bound on their size; that is untried.
 
 **Tests.** `TestRestoreDoesNotRequeueADependencyWhoseRequestIDWasReused` and `TestRestoreReopensAnExpiredDependencyOnlyIfItWasRequeued`.
