@@ -79,3 +79,31 @@ func TestRestoreRerunsAFailedJobOnlyIfThePlannerWouldHave(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreKeepsTheCheckpointIfTheCopyOfAnUnacknowledgedVersionFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		newDiskCells   []string
+		connectedCells []string
+	}{
+		"replaced disks and a dead source": {[]string{"p3-c0", "p4-c0"}, []string{"p1-c0", "p2-c0", "p3-c0", "p4-c0"}},
+		"cells that the backup lacks":      {[]string{"p5-c0", "p6-c0"}, restoredCells},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 5, 1)
+			task := s.submit("job", 100, minute, 10*hour, asProgram)
+			s.restore(minute)
+			for index, cell := range test.newDiskCells {
+				s.register(cell, &pb.Agent{DiskId: uint64(100 + index), BootId: 1})
+			}
+			for _, cell := range append(test.newDiskCells, "p3-c0", "p4-c0") {
+				s.sendInventory(cell, &pb.InventoryReport{})
+			}
+			s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredCheckpoint(task, 1, 2, 2))
+
+			s.advanceHearing(30*second, test.connectedCells...)
+			s.execute(newFinishCommand(true))
+
+			expectEqual(t, "sequence of the checkpoint", s.tasks["job"].Checkpoint.GetContent().GetSequence(), 1)
+		})
+	}
+}

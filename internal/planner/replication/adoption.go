@@ -205,11 +205,11 @@ func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
 // chooseCheckpoint returns the newest of candidates, or an earlier one that has more copies and lacks no committed
 // output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
 // countUnlistedDisks returns the number of copies that an acknowledged version may have lost.
-func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func() uint64) *ledgerpb.ListedVersion {
+func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func(*ledgerpb.ListedVersion) uint64) *ledgerpb.ListedVersion {
 	countCopies := func(version *ledgerpb.ListedVersion) int { return min(len(version.Holders), ledger.RequiredCopies) }
 	chosen := candidates[len(candidates)-1]
 	for _, earlier := range slices.Backward(candidates) {
-		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks()) || m.canBePoint(chosen, earlier.Checkpoint)) {
+		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks(chosen)) || m.canBePoint(chosen, earlier.Checkpoint)) {
 			chosen = earlier
 		}
 	}
@@ -226,9 +226,16 @@ func isUnacknowledged(version, earlier *ledgerpb.ListedVersion, unlistedDiskCoun
 	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+unlistedDiskCount < ledger.RequiredCopies
 }
 
-// countUnlistedDisks counts the cells without an inventory, and those whose disk may have been replaced. It returns at least 1.
-func (m *Manager) countUnlistedDisks() uint64 {
-	count := uint64(len(listSettings(m.state, ledger.NewDiskPrefix)))
+// countUnlistedDisks counts the cells without an inventory, and those whose disk was replaced. It returns at least 1.
+// The latter do not count if no holder of version is connected, since its adoption would then leave the earlier outputs without a copy.
+func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) (count uint64) {
+	if slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }) {
+		for _, setting := range listSettings(m.state, ledger.NewDiskPrefix) {
+			if string(setting.Value) == "true" {
+				count++
+			}
+		}
+	}
 	if m.state.Setting(copyingResultsKey) == nil {
 		count += m.countCellsWithoutInventory("")
 	}
