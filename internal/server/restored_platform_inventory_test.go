@@ -1,7 +1,6 @@
 package server
 
 import (
-	"os"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
@@ -35,10 +34,7 @@ func TestInventoryWithAnotherShardsTaskShowsALostMove(t *testing.T) {
 			}
 			key := &ledgerpb.TaskKey{Tenant: require.Value(c.tenant.Submit(ctx, "job", newTestSpec(10, "p1"))).Tenant, RequestId: "job"}
 			task := require.Value(c.nodes["s0"].server.shards.Query(ctx, 1, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})).Tasks[0]
-			file := c.createBackup()
-			c.destroyServer("s0")
-			require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
-			c.restoreServers(file, nil, "s0")
+			c.restoreFromBackupAlone(c.createBackup())
 
 			stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(ctx))
 			require.NoError(t, stream.Send(&agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{registration}}))

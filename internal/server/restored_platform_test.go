@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/backup"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -26,10 +27,27 @@ func restoreWithoutPlatform(t *testing.T) *testCluster {
 	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p4", Shard: new(uint32(1))}))
 	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p2"}))
 	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
-	c.destroyServer("s0")
-	require.NoError(t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
-	c.restoreServers(file, nil, "s0")
+	c.restoreFromBackupAlone(file)
 	return c
+}
+
+// restoreFromBackupAlone replaces s0, the only server, and its credentials.
+func (c *testCluster) restoreFromBackupAlone(file *backup.File) {
+	c.destroyServer("s0")
+	require.NoError(c.t, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
+	c.restoreServers(file, nil, "s0")
+	c.waitForRestoreReports()
+}
+
+// waitForRestoreReports returns when s0 has read the report of each shard. A server is ready before its shards have leaders.
+func (c *testCluster) waitForRestoreReports() {
+	server := c.nodes["s0"].server
+	for shard := range server.loadView().ShardCount {
+		require.WaitUntil(c.t, "the shard serves its restore report", func() bool {
+			setting, _ := server.shards.ReadSetting(c.t.Context(), shard, ledger.RestoreReportKey)
+			return len(setting.GetValue()) > 0
+		})
+	}
 }
 
 func TestPlatformThatJoinedAfterTheBackupReturnsToItsShard(t *testing.T) {
@@ -181,7 +199,8 @@ func TestFormerShardRetiresTheCellsOfAMovedPlatform(t *testing.T) {
 	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 
 	require.WaitUntil(t, "shard 0 has no cell", func() bool {
-		return len(require.Value(c.nodes["s0"].server.shards.Query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Cells{}, PageSize: 1})).Cells) == 0
+		result, err := c.nodes["s0"].server.shards.Query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Cells{}, PageSize: 1})
+		return err == nil && len(result.Cells) == 0
 	})
 }
 
