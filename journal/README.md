@@ -376,6 +376,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore after a rotation of the authority had no leader | [bug-restore-after-authority-rotation](bug-restore-after-authority-rotation.md) |
 | A restore waited for a cell that was retired before the backup | [bug-restore-awaits-retired-cell](bug-restore-awaits-retired-cell.md) |
 | A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
+| A restore adopted a version whose only cell had died | [bug-restore-adopts-version-of-dead-cell](bug-restore-adopts-version-of-dead-cell.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |
