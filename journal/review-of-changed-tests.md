@@ -97,9 +97,20 @@ Another reviewer, who wrote none of them, read in the same way the commits up to
 | 59313c8, 1dcc38a, d2db1fb | Confirmed across hosts. On one host the strict checks are back. |
 | 623992c | Confirmed. The refusal was right only for 10 s, and another test has both answers. |
 | c814230 | Confirmed. A repeated background read tested nothing. |
-| b28178c | Not confirmed: the run was split because it saturated two cores. Its replacement is stricter, but process mode also left `TestLongRealProgramsUnderRandomFaults`, and has not returned. |
+| b28178c | Not confirmed: the run was split because it saturated two cores. Its replacement is stricter, but process mode also left `TestLongRealProgramsUnderRandomFaults`, and [has since returned in part](weakened-checks.md#process-mode-under-random-faults). |
 
 ### Known issues
 
 Each has an expected failure of its name, and the reverse. The review added `restore-discards-last-copy`, `late-measurement-drops-logs` and `updates-copy-large-spec`, which it showed in unit tests only.
 It also added the test of `pause-interrupts-calls-on-arm64`. That ran on amd64 with the source files of arm64, and fails with those of amd64; it has not run on arm64.
+
+## A third review
+
+A reviewer who wrote none of them read the changes of eight later commits to existing test files.
+
+| Commit | Verdict |
+| --- | --- |
+| 639f658 | Follows an intended change. `TestRequeueResumesOnlyFromAStateThatCoversTheOutputs` has the same assertions, but now runs with upgraded agents. With earlier ones, three cases still pass, and `outputs of the state` is refused. That is the [recorded cost](bug-old-agent-result-is-requeued.md): such an agent reports the same for outputs that its state does not cover. |
+| b5ebbc7, 4a181db | As strict. They add cases to a table. |
+| a5e3a2b | As strict. The fake server gains an optional service. |
+| 6ae7ab1, 6cab596, a15023c, 795ad38 | As strict. They only add tests. |

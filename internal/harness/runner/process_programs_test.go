@@ -79,26 +79,36 @@ func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
 	})
 }
 
-// compareProcessProgramsWithHost cuts the power of cutTargets for 2 s, and then degrades, kills and wipes one cell each.
-func compareProcessProgramsWithHost(t *testing.T, serverCount int, cutTargets []string, laterFaults ...scenario.Event) {
+// compareWithHost plays r with the programs in process mode, requires the outputs that they give on the host, and returns the results.
+func (r programRun) compareWithHost(t *testing.T) map[string][]*programResult {
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))
-	inputDirectory := t.TempDir()
-	require.NoError(t, osexec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", inputDirectory, "./testdata/programs/"+compiledProgram).Run())
+	r.inputDirectory = t.TempDir()
+	require.NoError(t, osexec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", r.inputDirectory, "./testdata/programs/"+compiledProgram).Run())
 
+	results := r.play(t)
+
+	for _, p := range listProcessPrograms() {
+		expectSameOutputs(t, p.runOnHost(t, r.inputDirectory), results[p.name])
+	}
+	return results
+}
+
+// compareProcessProgramsWithHost cuts the power of cutTargets for 2 s, and then degrades, kills and wipes one cell each.
+func compareProcessProgramsWithHost(t *testing.T, serverCount int, cutTargets []string, laterFaults ...scenario.Event) {
 	results := programRun{
-		serverCount: serverCount, endSeconds: timeoutSeconds, inputDirectory: inputDirectory,
+		serverCount: serverCount, endSeconds: timeoutSeconds,
 		starts: []programStart{{0, "p0-c0"}, {2, "p1-c0"}, {4, "p2-c0"}},
 		events: append([]scenario.Event{
 			newPowerStep(8, 0.1, cutTargets...), newPowerStep(10, 1, cutTargets...),
 			&scenario.Degrade{Header: atSecond(20), Cell: "p0-c0", FailAfterSeconds: new(8.0)},
 			newFault(24, kill, "p1-c0", 1), newFault(28, wipe, "p2-c0", 0),
 		}, laterFaults...),
-	}.play(t)
+	}.compareWithHost(t)
 
 	for _, p := range listProcessPrograms() {
-		expectSameOutputs(t, p, p.runOnHost(t, inputDirectory), results[p.name])
+		expectInterruption(t, p.name, p.keepsState, results[p.name])
 		for _, result := range results[p.name] {
 			if !bytes.Contains(result.log, []byte("restored")) {
 				t.Errorf("%s did not continue from an image in any of its %d instances; log: %s", result.requestID, result.instanceCount, result.log)

@@ -110,6 +110,8 @@ type programRun struct {
 	endSeconds  float64
 	// inputDirectory, if set, holds compiledProgram, and selects the programs in process mode in place of the others.
 	inputDirectory string
+	// rotatesPrograms limits each start to one program, in turn.
+	rotatesPrograms bool
 }
 
 func (r programRun) listPrograms() []program {
@@ -134,8 +136,12 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 	shape.ServerCount = r.serverCount
 	events := append(slices.Clone(r.events), &scenario.End{Header: atSecond(r.endSeconds)})
 	jobs, byRequestID, byProgram := map[string]*umbrav1.ExecJob{}, map[string]*programResult{}, map[string][]*programResult{}
-	for _, p := range r.listPrograms() {
-		for _, start := range r.starts {
+	programs := r.listPrograms()
+	for programIndex, p := range programs {
+		for startIndex, start := range r.starts {
+			if r.rotatesPrograms && startIndex%len(programs) != programIndex {
+				continue
+			}
 			submit := newCanary(start.at, start.cell, programStepCount*programStepSeconds)
 			submit.Tenant, submit.RequestID, submit.StateBytes = programTenant, p.name+"-"+submit.RequestID, 8<<20
 			if p.isInProcessMode() {
@@ -220,26 +226,33 @@ func (r programRun) compareWithUndisturbedRun(t *testing.T) {
 	t.Run("faults", func(t *testing.T) {
 		disturbed = r.play(t)
 		for _, p := range listPrograms() {
-			expectSameOutputs(t, p, undisturbed[p.name][0], disturbed[p.name])
+			expectSameOutputs(t, undisturbed[p.name][0], disturbed[p.name])
+			expectInterruption(t, p.name, p.keepsState, disturbed[p.name])
 		}
 	})
 }
 
-func expectSameOutputs(t *testing.T, p program, undisturbed *programResult, disturbed []*programResult) {
+func expectSameOutputs(t *testing.T, undisturbed *programResult, disturbed []*programResult) {
 	if undisturbed.instanceCount != 1 {
 		t.Errorf("the undisturbed task %s had %d instances, expected 1", undisturbed.requestID, undisturbed.instanceCount)
 	}
-	restartCount, resumeCount := 0, 0
 	for _, result := range disturbed {
 		if !bytes.Equal(result.output, undisturbed.output) {
 			t.Errorf("output of %s after %d instances = %q, expected %q; log: %s", result.requestID, result.instanceCount, result.output, undisturbed.output, result.log)
 		}
+	}
+}
+
+// expectInterruption requires a further instance among disturbed and, with keepsState, one that skipped completed steps.
+func expectInterruption(t *testing.T, name string, keepsState bool, disturbed []*programResult) {
+	restartCount, resumeCount := 0, 0
+	for _, result := range disturbed {
 		restartCount += max(0, result.instanceCount-1)
 		resumeCount += len(resumePattern.FindAll(result.log, -1))
 	}
-	t.Logf("%s: %d tasks, %d further instances, %d known to have skipped completed steps", p.name, len(disturbed), restartCount, resumeCount)
-	if restartCount == 0 || p.keepsState && resumeCount == 0 {
-		t.Errorf("%s had %d further instances and %d that skipped completed steps, so the faults did not test it", p.name, restartCount, resumeCount)
+	t.Logf("%s: %d tasks, %d further instances, %d known to have skipped completed steps", name, len(disturbed), restartCount, resumeCount)
+	if restartCount == 0 || keepsState && resumeCount == 0 {
+		t.Errorf("%s had %d further instances and %d that skipped completed steps, so the faults did not test it", name, restartCount, resumeCount)
 	}
 }
 
@@ -259,6 +272,19 @@ func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
 
 func TestLongRealProgramsUnderRandomFaults(t *testing.T) {
 	requireLongFlag(t)
+	t.Run("without_engine", func(t *testing.T) { drawProgramRun().compareWithUndisturbedRun(t) })
+	t.Run("process_mode", func(t *testing.T) {
+		acquireSlot(t, getFaultRunSlots())
+		run := drawProgramRun()
+		run.rotatesPrograms = true // Every program at every start would be 120 engines.
+		results := slices.Concat(slices.Collect(maps.Values(run.compareWithHost(t)))...)
+		// Random faults may miss all five tasks of a program.
+		expectInterruption(t, "process mode", true, results)
+	})
+}
+
+// drawProgramRun returns random faults under load, and starts the programs on each cell shortly before its fault.
+func drawProgramRun() programRun {
 	const loadSeconds = 122
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	run := programRun{serverCount: 5, endSeconds: loadSeconds + timeoutSeconds, events: drawFaults(random, 3, loadSeconds)}
@@ -271,5 +297,5 @@ func TestLongRealProgramsUnderRandomFaults(t *testing.T) {
 		}
 	}
 	run.events = append(run.events, generateLoad(random, scenario.NewFleet(3, 3), loadSeconds)...)
-	run.compareWithUndisturbedRun(t)
+	return run
 }
