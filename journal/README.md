@@ -132,6 +132,8 @@ These describe the commits that they name.
 | Leads on the ledger and on several shards | [leads-shards](leads-shards.md) |
 | Weakened and contradicting promises about requests and quotas | [promises-shards](promises-shards.md) |
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
+| Known issues of jobs and telemetry that stay open | [open-issues-jobs](open-issues-jobs.md) |
+| Known issues of finite bandwidth, time and foresight | [open-issues-capacity](open-issues-capacity.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
 | Promises about moves of programs and their power | [promises-engine](promises-engine.md) |

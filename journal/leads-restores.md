@@ -8,5 +8,5 @@
 | A backup from before a rotation of the authority gives no leader | Reading | [Already has a procedure](bug-restore-after-authority-rotation.md) |
 | `token list` omits a valid token from after the backup | Reading | Unchanged, and in the manual. Only the lost ledger had the record, and voiding such tokens would cut off their holders |
 | Copies on a platform that was retired after the backup displace real ones | Reading | [Already fixed](bug-restore-changed-cells.md) |
-| A platform that the directory lacks joins another shard | Real processes, and a server test | Open. Its former shard now waits for it, but the new one deletes its copies. A publisher usually makes the first contact, and does not know the shard; no fix was attempted |
+| A platform that the directory lacks joins another shard | Real processes, and a server test | [Fixed later](bug-restore-reassigns-new-platform.md), except for `restore-reverts-platform-move` |
 | A server of 0.1.0 drops the fields of directory uploads and state downloads | Reading | The client already refuses both, in `client/release.go` |

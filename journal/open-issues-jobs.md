@@ -1,0 +1,15 @@
+# Known issues of jobs and telemetry that stay open
+
+The entries of the fixes describe these remainders. This page says for each whether a fix failed, is impossible, or was not reached.
+
+| Known issue | Outcome | Why |
+| --- | --- | --- |
+| `process-mode-lacks-calls` | Not reached | The [patches](bug-engine-changes-results.md) added some calls, and no attempt at the rest is recorded. `O_TMPFILE` in the state directory first needs an engine that can save an unlinked file there. |
+| `undeclared-job-repeats-work` | Failed | Process mode was the default, and was [withdrawn](bug-engine-changes-results.md) because it changed results. With the patched engine it would still fail programs that need a missing call. Files alone give a wrong result. |
+| `legacy-implicit-checkpoint` | Impossible | [Nothing tells](bug-legacy-task-repeats-output.md) whether the saved program is crash-safe. |
+| `pause-interrupts-calls-on-arm64` | Not reached | The [fix for amd64](bug-pause-shortens-calls.md) reads the call from the stopped thread's registers, which does not work on arm64. No other way was tried, for lack of an arm64 host. Its test has not run on one. |
+| `unreaped-children-unmetered` | Not reached | The [fix](bug-unmetered-cpu-time.md) needs `perf_event_open`. Intercepting `exit_group` instead was considered, and not built. |
+| `queued-descriptors-unmetered` | Not reached | The [fix for Unix sockets](bug-queued-socket-memory.md) does not extend to pipes, which the kernel does not list. A fixed charge for each queued descriptor was considered, and not built. |
+| `stalled-requests-block-job-socket` | Not reached | Only [idle connections](bug-idle-job-connections.md) were fixed. Any bound on connections can be filled, and a timeout would also end the upload of a paused job or from a slow pipe. Nothing was built. |
+| `locks-on-host-files` | Failed | The kernel refused private devices, and [private copies of the files](bug-shared-inodes.md) missed the host's writes. |
+| `adapter-forgets-omitted-cell` | Not reached | The adapter [knows the platform](bug-adapter-forgets-omitted-cell.md) only of a cell that it has published. No other source for it was built. |
