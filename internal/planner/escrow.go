@@ -150,7 +150,7 @@ func (p *Planner) listQuotaWaiters(owner *tenant, claimant *waiter) (uses []*led
 
 func (p *Planner) describeQuotaWaiter(task *ledgerpb.Task, rank int64, hasPlacement bool) *ledgerpb.QuotaUse {
 	use := &ledgerpb.QuotaUse{Power: task.Spec.Power, Work: toMicrojoules(computeQuotaWork(task)), Duration: Never, HasStarted: true}
-	if !ledger.IsOverrunning(task) {
+	if getQuotaPriority(task) != overrunPriority {
 		use.Duration, use.Priority, use.Rank, use.HasStarted = task.Spec.Duration, task.Spec.Priority, rank, mayOvertakeQuotaWaiters(task)
 		use.Slack, use.HasPlacement = lifecycle.ComputeExpiry(task)-p.getTime(), hasPlacement
 	}

@@ -118,6 +118,15 @@ func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenan
 
 // nominatePlacement is nominateTask for a task that policy and quota allow.
 func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
+	nominee := p.searchPlacement(now, task, owner)
+	if task.HasLostOverrun && nominee.cell != nil && p.mayStopOverrun(now, task.Id, &nominee) {
+		return nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(nominee.profile[0].Start)}
+	}
+	return nominee
+}
+
+// searchPlacement is nominatePlacement without regard to Task.HasLostOverrun.
+func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
 	// 1. Take load that is free now, or that overrunning jobs hold.
 	search := p.newSearch(now, task)
 	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)

@@ -21,7 +21,7 @@ func isLastWindow(task *ledgerpb.Task, start int64) bool {
 // mustYieldMemory reports whether instance is an overrunning job that the advance reservation of booking evicts if it lacks memory.
 func mustYieldMemory(instance, booking *ledgerpb.Task) bool {
 	return ledger.IsOverrunning(instance) && !instance.HasJobEnded && instance.Spec.MemoryBytes > 0 &&
-		booking.Spec.MemoryBytes > 0 && isLastWindow(booking, booking.Reservation[0].Start)
+		booking.Spec.MemoryBytes > 0 && !booking.HasLostOverrun && isLastWindow(booking, booking.Reservation[0].Start)
 }
 
 // newMemoryEvictionCause returns the cause of an eviction of task for a window that lacks missingBytes of memory.

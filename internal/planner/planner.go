@@ -146,6 +146,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 
 // completeTransaction adds the records that the transaction's tasks imply.
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
+	p.markLostOverruns(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	p.replicas.CompleteTransaction(transaction)

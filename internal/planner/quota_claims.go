@@ -64,7 +64,7 @@ func (p *Planner) listClaimants(now int64, owner *tenant, minPriority umbrav1.Pr
 		if getQuotaPriority(task) < minPriority {
 			break
 		}
-		if entry.waiter.tier == tierOverQuota && !entry.waiter.isAboveQuota && mayTakeQuota(now, task, owner) {
+		if entry.waiter.tier == tierOverQuota && !entry.waiter.isAboveQuota && p.mayTakeQuota(now, task, owner) {
 			waiters = append(waiters, entry.waiter)
 		}
 	}

@@ -37,7 +37,7 @@ const overrunPriority = umbrav1.Priority_PRIORITY_UNSPECIFIED
 
 // getQuotaPriority returns the priority with which the task waits for its tenant's quota, and holds it.
 func getQuotaPriority(task *ledgerpb.Task) umbrav1.Priority {
-	if ledger.IsOverrunning(task) {
+	if ledger.IsOverrunning(task) || task.HasLostOverrun && !holdsReservation(task) && !mayOvertakeQuotaWaiters(task) {
 		return overrunPriority
 	}
 	return task.Spec.Priority
@@ -129,17 +129,19 @@ func (p *Planner) getHeldLimits(owner *tenant) quota {
 
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
 // of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
-func mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
-	// A stop can discard the work of an overrun, which leaves only ExtraWork. Two such jobs would otherwise stop each other in turn until their deadlines.
-	hasLostOverrun := task.Spec.MayOverrun && task.StartedAt != 0 && task.ExtraWork > 0 && !mayOvertakeQuotaWaiters(task)
-	return !ledger.IsOverrunning(task) && !hasLostOverrun && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
+func (p *Planner) mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
+	mayLackMark := !p.committer.HasVersion3() && task.Spec.MayOverrun && task.Spec.ForbidSuspension && task.StartedAt != 0 && !mayOvertakeQuotaWaiters(task)
+	if mayLackMark || getQuotaPriority(task) == overrunPriority || task.HasLostOverrun && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		return false
+	}
+	return lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
 }
 
 // planQuotaPreemption returns how the tenant's other tasks yield their quota to task.
 // The plan is empty if task may not take quota, or would still exceed it.
 func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *tenant) quotaYield {
 	isCritical := task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
-	if owner.quotaHolders == nil || !isCritical && !owner.hasOverrunningHolder() || !mayTakeQuota(now, task, owner) {
+	if owner.quotaHolders == nil || !isCritical && !owner.hasOverrunningHolder() || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
 	// What the shard holds beyond its share is withheld for a waiter of another shard, which only a critical task overtakes.

@@ -1500,9 +1500,11 @@ type Task struct {
 	EvictorIds []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
 	// The instance has lost its reservation, and gets its next decision once a StopReport confirms that its job has not ended.
 	// Only the reason and its quantities are set, and the cell unless the instance is evicted. Nil before version 3 of the directory.
-	PendingStop   *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingStop *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
+	// Since the last requeue, a stop has discarded an overrun of the job. False before version 3 of the directory.
+	HasLostOverrun bool `protobuf:"varint,141,opt,name=has_lost_overrun,json=hasLostOverrun,proto3" json:"has_lost_overrun,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1820,6 +1822,13 @@ func (x *Task) GetPendingStop() *Decision {
 		return x.PendingStop
 	}
 	return nil
+}
+
+func (x *Task) GetHasLostOverrun() bool {
+	if x != nil {
+		return x.HasLostOverrun
+	}
+	return false
 }
 
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
@@ -4674,7 +4683,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xaa\f\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd5\f\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4727,7 +4736,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\townership\x18y \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12 \n" +
 	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
 	"evictorIds\x129\n" +
-	"\fpending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\vpendingStopB\f\n" +
+	"\fpending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\vpendingStop\x12)\n" +
+	"\x10has_lost_overrun\x18\x8d\x01 \x01(\bR\x0ehasLostOverrunB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +

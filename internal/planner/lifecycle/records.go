@@ -53,6 +53,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.RequeuedAt = task.RequeuedAt
 	next.HasJobEnded, next.PendingStop = task.HasJobEnded, task.PendingStop
 	next.EvictorIds = task.EvictorIds
+	next.HasLostOverrun = task.HasLostOverrun
 	return next
 }
 

@@ -69,3 +69,17 @@ func TestOverrunKeepsItsQuotaFromARemoteWaiterThatCouldNotStart(t *testing.T) {
 		})
 	}
 }
+
+func TestQuotaOfAnOverrunGoesToItsClaimantAndNotToAStoppedJob(t *testing.T) {
+	c := newTestCluster(t, 3, 1000)
+	for shard := range 3 {
+		c.submitTask(shard, "job", 800, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension, allowOverrun, func(spec *ledgerpb.Spec) { spec.StopSignal, spec.StopGracePeriod = "", 0 })
+		c.advanceTime(second)
+	}
+
+	c.advanceTime(60 * second)
+
+	c.expectTask(0, "job", "waiting 2")
+	c.expectTask(1, "job", "waiting 2")
+	c.expectTask(2, "job", "running 1")
+}

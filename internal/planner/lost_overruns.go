@@ -1,0 +1,50 @@
+package planner
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A stop that discards an overrun returns the job to its class. Two such jobs would stop each other
+// in turn until their deadlines, so a job with Task.HasLostOverrun stops no other overrun.
+
+// markLostOverruns sets HasLostOverrun in the tasks whose overruns the transaction discards, except through a failure of the job or its cell.
+func (p *Planner) markLostOverruns(transaction *ledgerpb.Transaction) {
+	for _, task := range transaction.Tasks {
+		if task.Status != ledgerpb.Status_STATUS_PENDING || task.StartedAt == 0 || !task.Spec.GetMayOverrun() || ledger.IsOverrunning(task) {
+			continue
+		}
+		if old := p.state.Task(task.Id); ledger.IsStarted(old) && ledger.IsOverrunning(old) && p.committer.HasVersion3() &&
+			task.FailedAttempts == old.FailedAttempts && proto.Equal(task.Restart, old.Restart) {
+			task.HasLostOverrun = true
+		}
+	}
+}
+
+// mayStopOverrun reports whether nominee, a placement of task taskID, stops or evicts an overrunning job, or has a window that would stop a job once it overruns.
+func (p *Planner) mayStopOverrun(now int64, taskID uint64, nominee *nomination) bool {
+	isStopped := func(victim *ledgerpb.Task) bool {
+		isSuspended := ledger.IsStarted(victim) && !victim.Spec.ForbidSuspension && !ledger.IsEvicted(victim) && !hasScheduledEviction(victim)
+		return !isSuspended && ledger.IsOverrunning(p.state.Task(victim.Id))
+	}
+	if slices.ContainsFunc(nominee.victims, isStopped) {
+		return true
+	}
+	start := nominee.profile[0].Start
+	if lifecycle.IsImmediate(now, start) {
+		return false
+	}
+	p.committer.AddCost(1 + int64(nominee.cell.TaskCount()/4))
+	for task := range nominee.cell.Tasks() {
+		isDisplaced := slices.ContainsFunc(nominee.victims, func(victim *ledgerpb.Task) bool { return victim.Id == task.Id })
+		if task.Spec.MayOverrun && task.Spec.ForbidSuspension && !isDisplaced && lifecycle.GetReservationEnd(task) <= start && task.Id != taskID {
+			return true
+		}
+	}
+	return false
+}

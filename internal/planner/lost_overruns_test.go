@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// advanceOverruns is advance for a shard whose jobs exit after runTime in one instance, whatever their durations.
+func (s *testShard) advanceOverruns(runTime, duration int64) {
+	s.hasManualExits = true
+	for end := s.now + duration; s.now < end; s.advance(50) {
+		for _, task := range s.state.Tasks() {
+			switch workDone := ledger.EstimateWorkDone(task, s.now); {
+			case !ledger.IsStarted(task):
+			case task.PendingStop != nil:
+				s.execute(newAnswerCommand(task, false))
+			case workDone >= task.Spec.Power*runTime:
+				s.execute(newExitCommand(task, &pb.ExitReport{WorkDone: workDone}))
+			case lifecycle.ComputeRemainingWork(s.now, task) == 0:
+				s.execute(s.newProgressCommand(task, workDone))
+			}
+		}
+	}
+}
+
+func TestJobsThatLoseTheirOverrunsFinishInSequence(t *testing.T) {
+	for name, c := range map[string]struct {
+		platformCount int
+		quota         *pb.Quota
+		option        specOption
+	}{
+		"power":        {1, &pb.Quota{}, withoutSuspension},
+		"memory":       {1, &pb.Quota{}, withMemory(cellMemory)},
+		"power quota":  {3, &pb.Quota{RunningPower: 1500 * watt}, withoutSuspension},
+		"energy quota": {3, &pb.Quota{ReservedWork: 1800 * watt * second}, withoutSuspension},
+	} {
+		for priorityName, priority := range map[string]specOption{"batch": asBatch, "standard": func(*pb.Spec) {}, "critical": asCritical} {
+			for _, jobCount := range []int{2, 3} {
+				t.Run(fmt.Sprint(name, "/", priorityName, "/job_count=", jobCount), func(t *testing.T) {
+					s := newTestShard(t, c.platformCount, 1).enableStops()
+					c.quota.Tenant = "default"
+					s.setQuota(ledger.CopyMessage(c.quota))
+					s.submitMany("job", jobCount, 1000, second, 2*minute, mayOverrun, c.option, priority)
+
+					s.advanceOverruns(12*second, 2*minute)
+
+					for requestID, task := range s.tasks {
+						if task.Status != pb.Status_STATUS_SUCCEEDED || int(task.Epoch) >= 2*jobCount {
+							t.Errorf("%s has status=%v and epoch=%d, expected a success after at most one stop for each other job", requestID, task.Status, task.Epoch)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestJobThatLostItsOverrunWaitsForQuotaWithoutAPriority(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, second, hour, mayOverrun, withoutSuspension)
+	s.advanceEndless("job", 5*second)
+
+	s.submit("waiter", 800, minute, hour)
+
+	if waiters := s.planner.ListQuotaWaiters("default"); len(waiters) != 1 || waiters[0].Priority != 0 {
+		t.Errorf("waiters = %v, expected one without a priority", waiters)
+	}
+}
+
+func TestFailedAttemptInAnOverrunIsNoLostOverrun(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 800, second, hour, mayOverrun, withoutSuspension, withThreeAttempts)
+	s.advanceEndless("job", 5*second)
+
+	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitCode: 1}))
+
+	expectEqual(t, "failed_attempts", s.tasks["job"].FailedAttempts, 1)
+	expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, false)
+}
+
+func TestOverrunsDoNotCycleForQuotaBeforeVersion3(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.planner.SetVersion3Check(func() bool { return false })
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
+	s.submitMany("job", 2, 1000, second, 2*minute, mayOverrun, withoutSuspension)
+
+	s.advanceOverruns(12*second, 2*minute)
+
+	s.expectStatus("job0", pb.Status_STATUS_SUCCEEDED)
+	s.expectStatus("job1", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "has_lost_overrun", s.tasks["job0"].HasLostOverrun, false)
+}
