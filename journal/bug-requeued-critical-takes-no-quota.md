@@ -6,7 +6,7 @@
 
 **Cause.** `mayTakeQuota` inferred a lost overrun from `ExtraWork`, which a requeue keeps.
 
-**Fix.** A task that has not started since its requeue has lost no overrun.
+**Fix.** [A mark in the record](bug-overruns-cycle-under-energy-quota.md) replaces the inference, and a requeue clears it.
 
 **Cost.** None.
 
