@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
@@ -55,4 +56,19 @@ func findCopiedTotal(tenant string, accounts []Account) *ledgerpb.Quota {
 		}
 	}
 	return &ledgerpb.Quota{Tenant: tenant}
+}
+
+// hasDifferentCopies reports whether one of shards has another copy of the tenant's quota than own, or another default than policy.
+// A shard has then missed a change, and only shard 0 knows which copy is the later one.
+func (e *Escrow) hasDifferentCopies(ctx context.Context, own *ledgerpb.Quota, policy *ledgerpb.Policy, shards []uint32, accounts []Account) (bool, error) {
+	for index, account := range accounts {
+		copied, err := e.Shards.ReadPolicy(ctx, shards[index])
+		if err != nil {
+			return false, err
+		}
+		if !proto.Equal(cmp.Or(account.Share.Total, own), own) || !proto.Equal(planner.AddQuotaDefaults(own, copied), planner.AddQuotaDefaults(own, policy)) {
+			return true, nil
+		}
+	}
+	return false, nil
 }

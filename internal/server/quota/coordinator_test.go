@@ -9,10 +9,12 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -209,5 +211,41 @@ func TestOverlappingCoordinatorsNeverExceedTheTotal(t *testing.T) {
 		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
+	}
+}
+
+func TestShardThatMissedAChangeDoesNotRevertItWithoutShardZero(t *testing.T) {
+	raiseQuota := func(*ledgerpb.Quota) (*ledgerpb.Quota, error) {
+		return &ledgerpb.Quota{Tenant: testTenant, RunningPower: 3000 * watt}, nil
+	}
+	for name, isDefault := range map[string]bool{"own quota": false, "default quota": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3, 300)
+			if isDefault {
+				require.NoError(t, c.escrow.ChangeDefaultQuota(t.Context(), nil, func(*ledgerpb.Quota) (*ledgerpb.Quota, error) { return &ledgerpb.Quota{RunningPower: 300 * watt}, nil }))
+				require.NoError(t, c.escrow.ChangeQuota(t.Context(), nil, testTenant, func(*ledgerpb.Quota) (*ledgerpb.Quota, error) {
+					return &ledgerpb.Quota{Tenant: testTenant, Weight: 2}, nil
+				}))
+			}
+			c.isolateShards(0, 2)
+			// Both fail for shard 1, after shard 0 has committed the change.
+			if isDefault {
+				_ = c.escrow.ChangeDefaultQuota(t.Context(), nil, raiseQuota)
+			} else {
+				_ = c.escrow.ChangeQuota(t.Context(), nil, testTenant, raiseQuota)
+			}
+			c.advanceTime(2 * second)
+			share := c.states[2].Quota(testTenant)
+			if total := planner.AddQuotaDefaults(share.Total, c.states[2].Policy()); total.RunningPower != 3000*watt {
+				t.Fatalf("shard 2 has the total %v, expected 3000 W", total)
+			}
+
+			c.isolateShards(1, 2)
+			c.advanceTime(5 * second)
+
+			if actual := c.states[2].Quota(testTenant); !proto.Equal(actual, share) {
+				t.Errorf("shard 2 has the share %v, expected %v", actual, share)
+			}
+		})
 	}
 }

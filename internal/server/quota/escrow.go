@@ -172,6 +172,11 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shards []uin
 		if shardCount == 1 {
 			return false, e.setShare(ctx, 0, accounts[0], own)
 		}
+		if shards[0] != 0 {
+			if isAmbiguous, err := e.hasDifferentCopies(ctx, own, policy, shards, accounts); isAmbiguous || err != nil {
+				return false, err
+			}
+		}
 		for index, earlier := range yielding {
 			// A job that has lost its work is no longer overrunning, and would get the quota back by its priority.
 			accounts[index].waiters, accounts[index].waiting, accounts[index].criticalClaims = earlier.waiters, earlier.waiting, earlier.criticalClaims
