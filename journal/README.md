@@ -261,6 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Overrunning jobs stopped each other in turn under an energy quota | [bug-overruns-cycle-under-energy-quota](bug-overruns-cycle-under-energy-quota.md) |
 | Overrunning jobs stopped each other in turn for the power of a cell | [bug-overruns-cycle-for-power](bug-overruns-cycle-for-power.md) |
 | The quota of an overrun went to a stopped job, and not to its claimant | [bug-overrun-claim-feeds-stopped-job](bug-overrun-claim-feeds-stopped-job.md) |
+| Any waiting task paused an overrunning job for the rest of its move | [bug-waiter-stalls-moving-overrun](bug-waiter-stalls-moving-overrun.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |
 | A restarted overrun lost half of a grace period that fitted | [bug-restarted-overrun-loses-grace](bug-restarted-overrun-loses-grace.md) |
 | An overrunning job that may not be suspended kept its quota | [bug-unsuspendable-overrun-keeps-quota](bug-unsuspendable-overrun-keeps-quota.md) |

@@ -86,7 +86,8 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	}
 	isExtended := task.ExtraWork > p.state.Task(task.Id).ExtraWork
 	if ledger.IsOverrunning(task) {
-		if isExtended {
+		// A moving job has no retry, which would continue it until the eviction.
+		if isExtended && task.Move == nil {
 			p.scheduleOverrunEviction(now, task)
 		}
 		return nil, !p.mustAwaitFill(task) && p.extendOverrun(now, task)

@@ -148,10 +148,11 @@ func (p *Planner) trimPadding(now int64, task *ledgerpb.Task, demand *timeline.D
 
 // mustAwaitFill reports whether an overrunning job lets its reservation end, so
 // that the waiters of its cell are offered the load first, and those of its tenant the quota. See resumeOverruns.
+// A moving job does not: its target holds the quota, and nothing would resume it.
 func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 	cell := p.fleet.cells.Get(task.Cell)
 	mayStartWaiter := cell.isSchedulable && !cell.isCordoned && p.fleet.all.queues.count+cell.platform.queues.count > 0
-	return (mayStartWaiter || p.mustOfferQuota(task)) && !task.Spec.ForbidSuspension
+	return (mayStartWaiter || p.mustOfferQuota(task)) && !task.Spec.ForbidSuspension && task.Move == nil
 }
 
 // mustOfferQuota reports whether tasks wait for the quota of an overrunning job, and have not yet been offered its part.
