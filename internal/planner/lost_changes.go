@@ -86,9 +86,12 @@ func (p *Planner) RepeatLostUpdates(now int64, old *ledgerpb.Task, changes repli
 	case !ledger.SetAmendment(task, changes.Amendment):
 		return nil
 	case old.Cell != "":
-		// The task has been placed since the restore, so the update must fit its reservation as any other does.
-		p.amendLiveTask(now, old, &ledgerpb.AmendCommand{Changes: changes.Amendment}, markRepetition)
-		return nil
+		// The task has been placed since the restore. The update was confirmed, so a reservation that it does not fit is released.
+		if p.amendLiveTask(now, old, &ledgerpb.AmendCommand{Changes: changes.Amendment}, markRepetition).Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+			return nil
+		}
+		lifecycle.ReleaseCell(now, task)
+		lifecycle.DecideTask(now, task, replication.RestoredCause)
 	case lifecycle.IsAwaitingApproval(task):
 		restateDecision(now, task)
 	default:

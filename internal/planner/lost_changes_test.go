@@ -62,6 +62,27 @@ func TestLostCancellationKeepsTheOutputsThatPrecededIt(t *testing.T) {
 	}
 }
 
+func TestLostDeadlineStopsATaskThatHasStartedSinceTheRestore(t *testing.T) {
+	for name, downtime := range map[string]int64{"passed": 2 * hour, "unreachable": hour} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, len(restoredCells), 1)
+			s.submit("job", 100, hour, 10*hour)
+			deadline := s.now + 90*minute
+			inventory := s.loseCommands(newUpdateCommand("job", &pb.Amendment{Deadline: deadline}))
+			s.restore(downtime)
+			s.sendInventory(restoredCells[1], &pb.InventoryReport{})
+			s.publish(restoredCells[1], 1000)
+			s.advance(10 * second)
+			s.expectStatus("job", pb.Status_STATUS_STARTED)
+
+			s.finishRestoreWith(inventory)
+
+			expectEqual(t, "deadline", s.tasks["job"].Spec.Deadline, deadline)
+			s.expectStatus("job", pb.Status_STATUS_REJECTED)
+		})
+	}
+}
+
 func TestLostChangesReachATaskThatHasStartedSinceTheRestore(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
 	s.submit("job", 100, hour, 10*hour)
