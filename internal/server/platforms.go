@@ -151,8 +151,8 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 	}
 	_, err = s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
 		delete(edited.Platforms, request.Platform)
-		if edited.WasRestored() {
-			// No registration from before the restore may revert the move that follows.
+		if edited.WasRestored() || edited.HasVersion3() {
+			// During a restore, no earlier registration may revert the move that follows.
 			edited.SetAssignmentTime(request.Platform, s.readLedgerTime().UnixMilli())
 		}
 		return nil

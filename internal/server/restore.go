@@ -56,6 +56,7 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 		restored.InvalidateTokens(now)
 	} else {
 		restored.LeadOlderCopies(known, file.Directory())
+		restored.KeepUntimedAssignments(file.Directory(), now)
 	}
 	restored.RevokeOmittedServers(known, now)
 	// Each request ID is on the shard that was its home at the time of the backup.

@@ -19,7 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// A directory that was restored from the backup alone lacks the platforms that have joined since, and the moves of the others.
+// A directory that was restored from the backup, or from the copy of a server that was down, lacks the platforms that have joined since, and the moves of the others.
 // Only their agents know the shards to which their copies belong, and another shard would delete those.
 
 // restoreCheckTimeout is for how long a shard without a quorum delays the first publication of a platform.
@@ -56,7 +56,7 @@ func (s *platformAssigner) restorePlatform(ctx context.Context, platform string,
 	return err
 }
 
-// classifyRegistration reports whether the shard of previous is reconciling, and whether previous lies between its backup and a restore from the backup alone.
+// classifyRegistration reports whether the shard of previous is reconciling, and whether previous lies between its backup and a restore that may have lost a move.
 // An agent that has registered since the restore, or not since the backup, knows no move that current lacks.
 func (s *platformAssigner) classifyRegistration(ctx context.Context, current *directory.View, previous router.PreviousShard) (isReconciling, isLost bool, err error) {
 	report, err := s.readRestoreSummary(ctx, previous.ID)

@@ -52,14 +52,19 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			require.NoError(t, c.FindProcess("simulator").Start(ctx))
 			require.NoError(t, second.Start(ctx))
 			require.Value(c.RunCommand(t, "cluster", "drain-platform", "p3"))
-			require.WaitUntil(t, "p2-c1 has a copy of the result", func() bool {
+			hasResultCopy := func() bool {
 				store := checkpoint.NewStore(filepath.Join(second.DataDirectory, "cells", "p2-c1", "store"))
 				ids, _ := store.ListObjects()
 				return slices.ContainsFunc(ids, func(id checkpoint.ObjectID) bool {
 					snapshots, _ := store.ListSnapshots(id)
 					return len(snapshots) > 0
 				})
-			})
+			}
+			require.WaitUntil(t, "p2-c1 has a copy of the result", hasResultCopy)
+			// No other holder may replace that copy.
+			for _, cell := range []string{"p1-c0", "p1-c1", "p3-c0", "p3-c1"} {
+				c.FindProcess(cell).Kill()
+			}
 			second.Stop()
 
 			server.Kill()
@@ -68,7 +73,8 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			require.NoError(t, os.RemoveAll(credentialsDirectory))
 			require.Value(c.RunCommand(t, "backup", "restore", backupPath, "--name", server.Name, "--credentials-dir", credentialsDirectory, "--data-dir", server.DataDirectory))
 			require.NoError(t, server.Start(ctx))
-			operator := c.Operator.WithToken(require.Value(require.Value(provision.OpenCluster(credentialsDirectory)).IssueToken(auth.RoleOperator, "rescue")))
+			secrets := require.Value(provision.OpenCluster(credentialsDirectory))
+			operator := c.Operator.WithToken(require.Value(secrets.IssueToken(auth.RoleOperator, "rescue")))
 			switch history {
 			case "wiped":
 				require.NoError(t, os.RemoveAll(first.DataDirectory))
@@ -86,6 +92,20 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			require.Value(umbrav1.NewBackupServiceClient(operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 			if cells := collectAll(operator.ListCells(ctx, "")); len(cells) != 8 {
 				t.Errorf("cells = %v, expected 8", cells)
+			}
+
+			// The restore has invalidated the simulator's token.
+			request := &umbrav1.PublishTelemetryRequest{Incarnation: uint64(time.Now().UnixNano()), Sequence: 1, ValidUntil: testDeadline, Cells: []*umbrav1.CellTelemetry{
+				{Cell: "p2-c1", Platform: "p2", PowerLimitWatts: 100, HeatLimitWatts: 100, RatedPowerWatts: 2000, RatedHeatWatts: 1900},
+			}}
+			require.Value(operator.Telemetry.PublishTelemetry(ctx, request))
+			tenant := c.Operator.WithToken(require.Value(secrets.IssueToken(auth.RoleTenant, testTenant)))
+			spec = newTestSpec(10, "p2")
+			spec.Duration = durationpb.New(time.Millisecond)
+			require.Value(tenant.Submit(ctx, "later", spec))
+			waitForState(t, tenant, "later", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			if !hasResultCopy() {
+				t.Error("p2-c1 has deleted the last copy of the result")
 			}
 		})
 	}

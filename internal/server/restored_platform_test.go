@@ -120,6 +120,27 @@ func TestPlatformThatMovedAfterTheBackupReturnsToItsShard(t *testing.T) {
 	}
 }
 
+func TestRestoreWithASurvivingDirectoryFollowsOnlyTheMovesThatItLacks(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}})
+	file := c.createBackup()
+	// The surviving copy has the move of p2, and lacks that of p0.
+	registeredAt := c.nodes["s0"].server.readLedgerTime().UnixMilli() + 100
+	require.WaitUntil(t, "the registration time has passed", func() bool { return c.nodes["s0"].server.readLedgerTime().UnixMilli() > registeredAt })
+	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p2"}))
+	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
+	c.destroyServer("s0")
+	c.restoreServers(file, nil, "s0")
+	c.waitForRestoreReports()
+
+	if shard := c.locateRegisteredPlatform("p0", 1, registeredAt); shard != 1 {
+		t.Errorf("platform p0 is on shard %d, expected 1", shard)
+	}
+	if shard := c.locateRegisteredPlatform("p2", 0, registeredAt); shard != 1 {
+		t.Errorf("an agent that has missed the move has put p2 on shard %d, expected 1", shard)
+	}
+}
+
 func TestAgentThatMissedAMoveDoesNotRevertItDuringARestore(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 )
@@ -65,6 +66,22 @@ func TestAddServerRefusesAddressesThatPeersCannotDial(t *testing.T) {
 	for _, address := range []string{"", "host", ":7443", "0.0.0.0:7443", "[::]:7443", "host:0", "host:65536", "https://host:7443"} {
 		if err := (Directory{&directorypb.Directory{}}).AddServer("a", address); err == nil {
 			t.Errorf("AddServer accepted the address %q", address)
+		}
+	}
+}
+
+func TestRestoreKeepsTheMovesOfAnEarlierRelease(t *testing.T) {
+	backedUp := Directory{&directorypb.Directory{FormatVersion: 2, Platforms: map[string]uint32{"moved": 0, "moved later": 0, "unchanged": 0}}}
+	surviving := backedUp.Edit()
+	surviving.Upgrade(3)
+	surviving.Platforms["moved"], surviving.Platforms["moved later"], surviving.Platforms["added"] = 1, 1, 1
+	surviving.SetAssignmentTime("moved later", 5)
+
+	surviving.KeepUntimedAssignments(backedUp, time.UnixMilli(9))
+
+	for platform, expected := range map[string]int64{"moved": 9, "added": 9, "moved later": 5, "unchanged": 0} {
+		if assignedAt := surviving.GetAssignmentTime(platform); assignedAt != expected {
+			t.Errorf("assignment time of platform %q = %d, expected %d", platform, assignedAt, expected)
 		}
 	}
 }

@@ -41,13 +41,28 @@ func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, err
 // WasRestored reports whether d descends from a result of EditForRestore.
 func (d Directory) WasRestored() bool { return d.Revision >= restoreRevisionGap }
 
-// MayLackChangesAt reports whether d was restored from a backup alone after changeTime, to the second.
+// MayLackChangesAt reports whether d was restored after changeTime, to the second, from the backup alone or from a surviving
+// copy with version 3. That copy's server may have been down. An earlier copy is trusted, because it lacks the times of its moves.
 func (d Directory) MayLackChangesAt(changeTime time.Time) bool {
-	restoreTime, wasRestoredAlone := d.RevokedNodes[minTokenIssueTimeKey]
-	return wasRestoredAlone && changeTime.Unix() <= int64(restoreTime)
+	restoreTime, isKnown := d.RevokedNodes[minGenerationKey]
+	return isKnown && changeTime.Unix() <= time.UnixMicro(int64(restoreTime)).Unix()
 }
 
-// GetAssignmentTime returns the ledger time at which d's assignment of platform is known to have held. It is 0 unless that has changed since a restore.
+// KeepUntimedAssignments keeps any agent from reverting the assignments that servers without version 3 may have made since backedUp.
+// d is being edited for a restore from a surviving copy.
+func (d Directory) KeepUntimedAssignments(backedUp Directory, now time.Time) {
+	if backedUp.HasVersion3() || !d.HasVersion3() {
+		return
+	}
+	for platform, owner := range d.Platforms {
+		previousOwner, wasKnown := backedUp.Platforms[platform]
+		if (!wasKnown || previousOwner != owner) && d.GetAssignmentTime(platform) == backedUp.GetAssignmentTime(platform) {
+			d.SetAssignmentTime(platform, now.UnixMilli())
+		}
+	}
+}
+
+// GetAssignmentTime returns the ledger time at which d's assignment of platform is known to have held. It is 0 unless that has changed with version 3, or since a restore.
 func (d Directory) GetAssignmentTime(platform string) int64 {
 	return int64(d.RevokedNodes[assignmentTimePrefix+platform])
 }
@@ -60,7 +75,7 @@ func (d Directory) SetAssignmentTime(platform string, ledgerTime int64) {
 // SupersedesRegistration reports whether an agent that another shard has served at registeredAt, which may be 0, knows no later assignment of platform than d.
 func (d Directory) SupersedesRegistration(platform string, registeredAt int64) bool {
 	assignedAt := d.GetAssignmentTime(platform)
-	return registeredAt <= assignedAt || assignedAt != 0 && !d.MayLackChangesAt(time.UnixMilli(registeredAt))
+	return registeredAt <= assignedAt || assignedAt != 0 && d.WasRestored() && !d.MayLackChangesAt(time.UnixMilli(registeredAt))
 }
 
 // IsOwnedElsewhere reports whether platform belongs to another shard than shard.
