@@ -14,3 +14,9 @@ func TestLabelOfAResultHasTheSuspicionOfItsCell(t *testing.T) {
 		}
 	}
 }
+
+func TestLabelOfAResultHasTheAttemptNumber(t *testing.T) {
+	if exit := describeExit(&ledgerpb.StoredExit{AttemptNumber: 2}, &core.Result{}); exit.AttemptNumber != 2 {
+		t.Errorf("exit is %v, expected attempt_number=2", exit)
+	}
+}

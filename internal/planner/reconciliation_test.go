@@ -110,11 +110,13 @@ func TestRestoreGivesATaskTheOutcomeOfItsLastResult(t *testing.T) {
 		maxAttempts uint32
 		expected    pb.Status
 	}{
-		"success":             {&pb.StoredExit{}, 1, 3, pb.Status_STATUS_SUCCEEDED},
-		"only attempt":        {failure, 1, 1, pb.Status_STATUS_FAILED},
-		"second attempt of 3": {failure, 3, 3, pb.Status_STATUS_PENDING},
-		"third attempt of 3":  {failure, 5, 3, pb.Status_STATUS_FAILED},
-		"unrecorded outcome":  {nil, 1, 3, pb.Status_STATUS_FAILED},
+		"success":                {&pb.StoredExit{}, 1, 3, pb.Status_STATUS_SUCCEEDED},
+		"only attempt":           {failure, 1, 1, pb.Status_STATUS_FAILED},
+		"second attempt of 3":    {failure, 3, 3, pb.Status_STATUS_PENDING},
+		"third attempt of 3":     {failure, 5, 3, pb.Status_STATUS_FAILED},
+		"failure after restarts": {&pb.StoredExit{ExitCode: 3, AttemptNumber: 1}, 5, 2, pb.Status_STATUS_PENDING},
+		"last numbered attempt":  {&pb.StoredExit{ExitCode: 3, AttemptNumber: 2}, 5, 2, pb.Status_STATUS_FAILED},
+		"unrecorded outcome":     {nil, 1, 3, pb.Status_STATUS_FAILED},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, task := newRestoredShard(t, test.maxAttempts)

@@ -192,7 +192,7 @@ func (j *job) describeCapture() *Operation {
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
 	}
 	if pending.purpose == PurposeResult {
-		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt}
+		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, AttemptNumber: j.origin.FailedAttempts + 1}
 		operation.ExitedProgram = j.describeExitedProgram()
 	}
 	return operation

@@ -41,7 +41,7 @@ func (j *job) describeExitedProgram() *ExitedProgram {
 		Inputs: original.Inputs, OutputPaths: original.OutputPaths,
 	}
 	return &ExitedProgram{
-		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, Spec: spec},
+		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, FailedAttempts: j.origin.FailedAttempts, Spec: spec},
 		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence,
 		Outputs: slices.Clip(j.outputs), OutputCount: j.outputCount, UnannouncedOutputCount: j.unannouncedOutputCount,
 	}

@@ -42,7 +42,7 @@ func TestInventoryFollowsTheCaptureOfAFencedResult(t *testing.T) {
 
 func TestInventoryFollowsTheCaptureOfAFencedFailure(t *testing.T) {
 	task := newTask(1, 100*watt, hour)
-	task.Spec.Exec = &umbrav1.ExecJob{}
+	task.Spec.Exec, task.FailedAttempts = &umbrav1.ExecJob{}, 1
 	h := newHarness(t, task, newObject(1, nil))
 	h.complete(core.OperationStart, core.Result{})
 	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Code: 3})
@@ -53,8 +53,8 @@ func TestInventoryFollowsTheCaptureOfAFencedFailure(t *testing.T) {
 	h.connect(inventoryRequest)
 
 	h.expectNoOperation(core.OperationList)
-	if capture := h.complete(core.OperationCapture, core.Result{Content: newContent(1, 2)}); !capture.HasFailed || capture.Exit.GetExitCode() != 3 {
-		t.Errorf("capture = %+v, expected that of a failure with exit_code=3", capture)
+	if capture := h.complete(core.OperationCapture, core.Result{Content: newContent(1, 2)}); !capture.HasFailed || capture.Exit.GetExitCode() != 3 || capture.Exit.GetAttemptNumber() != 2 {
+		t.Errorf("capture = %+v, expected that of a failure with exit_code=3 and attempt_number=2", capture)
 	}
 	h.complete(core.OperationStop, core.Result{})
 	h.complete(core.OperationList, core.Result{})

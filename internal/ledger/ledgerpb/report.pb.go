@@ -1793,7 +1793,9 @@ type StoredExit struct {
 	Failure  string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	ExitedAt int64                  `protobuf:"varint,3,opt,name=exited_at,json=exitedAt,proto3" json:"exited_at,omitempty"`
 	// ExitReport.suspected_cell_fault is set.
-	SuspectsCell  bool `protobuf:"varint,4,opt,name=suspects_cell,json=suspectsCell,proto3" json:"suspects_cell,omitempty"`
+	SuspectsCell bool `protobuf:"varint,4,opt,name=suspects_cell,json=suspectsCell,proto3" json:"suspects_cell,omitempty"`
+	// One more than the instance's Task.failed_attempts, or 0 if its agent did not record that.
+	AttemptNumber uint32 `protobuf:"varint,5,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1856,13 @@ func (x *StoredExit) GetSuspectsCell() bool {
 		return x.SuspectsCell
 	}
 	return false
+}
+
+func (x *StoredExit) GetAttemptNumber() uint32 {
+	if x != nil {
+		return x.AttemptNumber
+	}
+	return 0
 }
 
 // ListedVersions is the value of a setting: the versions of one task that the inventories have listed, in ascending order.
@@ -2119,13 +2128,14 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12(\n" +
 	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
 	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\x12*\n" +
-	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\"\x85\x01\n" +
+	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\"\xac\x01\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
 	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\x12#\n" +
-	"\rsuspects_cell\x18\x04 \x01(\bR\fsuspectsCell\"\x87\x01\n" +
+	"\rsuspects_cell\x18\x04 \x01(\bR\fsuspectsCell\x12%\n" +
+	"\x0eattempt_number\x18\x05 \x01(\rR\rattemptNumber\"\x87\x01\n" +
 	"\x0eListedVersions\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12<\n" +
 	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\xd2\x01\n" +

@@ -1760,6 +1760,11 @@ func (m *StoredExit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttemptNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptNumber))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SuspectsCell {
 		i--
 		if m.SuspectsCell {
@@ -2518,6 +2523,9 @@ func (m *StoredExit) SizeVT() (n int) {
 	}
 	if m.SuspectsCell {
 		n += 2
+	}
+	if m.AttemptNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6536,6 +6544,25 @@ func (m *StoredExit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SuspectsCell = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptNumber", wireType)
+			}
+			m.AttemptNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttemptNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

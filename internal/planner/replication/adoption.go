@@ -189,9 +189,9 @@ func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*
 	}) {
 		return true
 	}
-	// A job without a checkpoint leaves no earlier version. Each further attempt takes two epochs, one to fence and one to start.
+	// A job without a checkpoint leaves no earlier version. If its label lacks the attempt's number, the epochs bound that: each further attempt takes two.
 	stored := result.Checkpoint
-	maxAttemptCount := uint64(task.FailedAttempts) + 1 + (stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2
+	maxAttemptCount := cmp.Or(uint64(result.Exit.GetAttemptNumber()), uint64(task.FailedAttempts)+1+(stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2)
 	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
 	return result.Exit != nil && !hasCheckpoint && (isUncounted || maxAttemptCount < uint64(task.Spec.MaxAttempts)) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
 }
