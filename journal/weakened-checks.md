@@ -22,7 +22,7 @@ the runner took the agent for running. It now ignores such a listener (`TestExit
 b28178c also took process mode out of `TestLongRealProgramsUnderRandomFaults`. It is back as the subtest `process_mode`, with the same faults, load and starts, and the same checks of outputs and history.
 It is weaker than before in two ways. Each start gets one of the five programs, which now run for 28 s instead of 8 s. And the faults must interrupt and restore some task, not one of each program; the fixed runs require that of every task.
 
-All runs had seed 1 and three cores. More cores were not tried.
+All runs had three cores; more were not tried. The last row also passed with seed 2, with 18 further instances, and the table has seed 1.
 
 | Programs at each start | Result |
 | --- | --- |
