@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 const (
@@ -80,6 +81,9 @@ func (s *outputService) ReadLogs(request *umbrav1.ReadLogsRequest, stream umbrav
 // it takes about logPollsPerQuery intervals, unless the task has finished.
 func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err error) {
 	task, object, err := r.findTaskData(ctx, r.key)
+	if r.follow && errors.As(err, &submission.PendingRestoreError{}) && wait.Sleep(ctx, logPollsPerQuery*logPollInterval) {
+		return false, err
+	}
 	if err != nil {
 		return true, err
 	}

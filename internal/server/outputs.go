@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -37,7 +38,7 @@ func (s *dataRelay) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*l
 	}
 	task := result.Tasks[0]
 	if !ledger.IsFinished(task) && ledger.NeedsObject(task.Spec) && task.SubmittedAt < result.PendingRestoreTime {
-		return nil, nil, status.Error(codes.Unavailable, ledger.DescribePendingRestore(task))
+		return nil, nil, submission.PendingRestoreError{Task: task}
 	}
 	object, err := s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: task.Id}})
 	if err == nil && object == nil && ledger.IsFinished(task) && len(task.Checkpoint.GetContent().GetResultTree()) > 0 {

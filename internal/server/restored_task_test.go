@@ -56,6 +56,14 @@ func TestRestoreWithholdsWhatAnInventoryMayChangeUntilAForcedFinish(t *testing.T
 	}
 
 	expectCodes(codes.Unavailable, codes.ResourceExhausted)
+	for _, requestID := range []string{"program", "rejected"} {
+		for follow, expected := range map[bool]codes.Code{false: codes.Unavailable, true: codes.OK} {
+			stream := require.Value(outputs.ReadLogs(ctx, &umbrav1.ReadLogsRequest{RequestId: requestID, Follow: follow}))
+			if code := getCode(stream.Recv()); code != expected {
+				t.Errorf("logs of %q with follow=%t: code = %v, expected %v", requestID, follow, code, expected)
+			}
+		}
+	}
 	if rejected := require.Value(c.tenant.Submit(ctx, "later", infeasible)); c.getTask("later").State != umbrav1.TaskState_TASK_STATE_REJECTED {
 		t.Errorf("task after the restore = %v, expected it to be rejected", rejected)
 	}

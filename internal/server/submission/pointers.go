@@ -36,11 +36,21 @@ func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 	return result, shard, cmp.Or(err, CheckLostRequeues(result))
 }
 
-// CheckLostRequeues returns an Unavailable error if a restore may yet requeue a task of result, which may be nil.
+// PendingRestoreError refuses a call about Task until its shard has every inventory. Another server would answer alike.
+type PendingRestoreError struct{ Task *ledgerpb.Task }
+
+func (e PendingRestoreError) Error() string { return ledger.DescribePendingRestore(e.Task) }
+
+// GRPCStatus gives the error the code Unavailable.
+func (e PendingRestoreError) GRPCStatus() *status.Status {
+	return status.New(codes.Unavailable, e.Error())
+}
+
+// CheckLostRequeues returns a PendingRestoreError if a restore may yet requeue a task of result, which may be nil.
 func CheckLostRequeues(result *shardpb.QueryResult) error {
 	for _, task := range result.GetTasks() {
 		if ledger.MayHaveLostRequeue(task, result.PendingRestoreTime) {
-			return status.Error(codes.Unavailable, ledger.DescribePendingRestore(task))
+			return PendingRestoreError{Task: task}
 		}
 	}
 	return nil
