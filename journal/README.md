@@ -410,6 +410,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore dropped the shortening of a deadline | [bug-restore-drops-shortened-deadline](bug-restore-drops-shortened-deadline.md) |
 | A restore failed a task that had attempts left | [bug-restore-fails-task-with-attempts-left](bug-restore-fails-task-with-attempts-left.md) |
 | A restore from a stale directory reverted a platform's move | [bug-stale-directory-reverts-platform-move](bug-stale-directory-reverts-platform-move.md) |
+| A restore that waited for a cell ended a follower of logs | [bug-restore-ends-log-follower](bug-restore-ends-log-follower.md) |
 | A restore ran a failed job again | [bug-restore-reruns-failed-job](bug-restore-reruns-failed-job.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | A restore showed a failure that a requeue had undone | [bug-restore-shows-undone-failure](bug-restore-shows-undone-failure.md) |
