@@ -66,6 +66,11 @@ func CanSaveAtAnyTime(task *ledgerpb.Task) bool {
 	return mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC || mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
 }
 
+// SavesOnStopSignal reports whether a move keeps the job's work only if the job has handled its stop signal.
+func SavesOnStopSignal(task *ledgerpb.Task) bool {
+	return task.Spec.StopSignal != "" && !CanSaveAtAnyTime(task)
+}
+
 // GetCheckpointBytes returns the most data that the state tree of one of the job's checkpoints restores.
 func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
 	if HasProcessLayout(spec) {

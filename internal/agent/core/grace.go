@@ -1,5 +1,7 @@
 package core
 
+import "github.com/kobalt-orbital/umbra/internal/ledger"
+
 // gracePeriod is the time that a job has, after its stop signal, to save its state
 // and request a checkpoint. An instance gets one, however many moves are attempted.
 type gracePeriod struct {
@@ -42,8 +44,8 @@ func (c *Cell) followGracePeriod(j *job) {
 // gracePollInterval bounds how long a move waits for a job that has lost its power.
 const gracePollInterval = 100
 
-// isHeldForMove reports whether the job has no power, and its move has begun without its stop signal. The job could not save
+// isHeldForMove reports whether the job's move has begun without its stop signal, because it had no power. The job could not save
 // the work of a later grant. This includes an instance that starts while its move is pending, since its first grant follows.
 func (j *job) isHeldForMove() bool {
-	return j.move != nil && j.move.hasBegun() && j.task.Spec.StopSignal != "" && j.grace == nil && j.granted.power == 0
+	return j.move != nil && j.move.beganWithoutPower && j.grace == nil && ledger.SavesOnStopSignal(j.task)
 }

@@ -82,3 +82,37 @@ func TestJobGetsNoPowerDuringAMoveThatBeganWithoutItsSignal(t *testing.T) {
 	h.expectPower(task.Spec.Power)
 	h.expectSignalCount(0)
 }
+
+func TestJobContinuesAfterAPowerLossDuringAMoveWithoutItsSignal(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Spec.Exec, task.Spec.StopSignal, task.Spec.StopGracePeriod = &umbrav1.ExecJob{}, "SIGTERM", 10*second
+	h.elapse(second)
+	task.Move = newMove(7)
+	task.Move.GraceDeadline = 1
+	h.put(task)
+	h.expectSignalCount(0)
+	reservation := task.Reservation
+	task.Reservation = nil
+	h.put(task)
+	h.expectPower(0)
+
+	task.Reservation = reservation
+	h.put(task)
+
+	h.expectPower(task.Spec.Power)
+}
+
+func TestAutomaticJobGetsPowerDuringAMoveThatBeganWithoutItsSignal(t *testing.T) {
+	h := newHarness(t)
+	var reservation []*pb.Segment
+	task := h.startSignalledMove(func(task *pb.Task) {
+		task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+		reservation, task.Reservation = task.Reservation, nil
+	})
+
+	task.Reservation = reservation
+	h.put(task)
+
+	h.expectPower(task.Spec.Power)
+}

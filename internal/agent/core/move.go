@@ -62,6 +62,8 @@ type move struct {
 	attempt uint64
 	state   moveState
 	staging stagingWait
+	// beganWithoutPower is set if the job had no grant when the move began.
+	beganWithoutPower bool
 	// crossesTwice is set if the chain crosses this platform's backplane twice.
 	crossesTwice                bool
 	roundCount, resumptionCount int
@@ -145,6 +147,7 @@ func (c *Cell) advanceMove(j *job) {
 	case m == nil:
 	case m.state == movePending && c.isSynchronized && !j.awaitsStaging() && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
 		c.dropCommit(j)
+		m.beganWithoutPower = j.granted.power == 0
 		m.unsentBytes = c.estimateUnsentBytes(j)
 		stateBytes := ledger.GetCheckpointBytes(j.task.Spec)
 		isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*m.unsentBytes <= stateBytes
