@@ -49,6 +49,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if !cell.isSchedulable {
 		p.relocateStorageReservations(now, cell)
 		if lifecycle.IsConnected(p.state, cell.name) {
+			p.resumeMovingTasks(now, cell)
 			p.resumeOverruns(now, cell)
 		}
 		cell.isFillOwed = false

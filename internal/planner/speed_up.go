@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -102,7 +103,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 
 // speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
-	if old.Move != nil || lifecycle.ComputeRemainingWork(now, old) == 0 {
+	if old.Move != nil && (isCovered || !mayResumeDuringMove(old)) || lifecycle.ComputeRemainingWork(now, old) == 0 {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
@@ -112,7 +113,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		return false
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
-	if !found && (isCovered || p.findEvictionTime(now, old) == Never) {
+	if !found && (isCovered || old.Move != nil || p.findEvictionTime(now, old) == Never) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)
@@ -125,6 +126,24 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested))
 	}
 	return p.committer.CommitTasks(now, task) == nil
+}
+
+// resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it.
+func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
+	for _, entry := range slices.Clone(cell.slowed) {
+		if entry.isCovered || entry.isOverrunning {
+			continue
+		}
+		if task := p.state.Task(entry.id); task.Move != nil {
+			p.speedUpTask(now, cell, task, false)
+		}
+	}
+}
+
+// mayResumeDuringMove reports whether a moving task that has lost its reservation may get another on its source. An evacuation's
+// target was chosen for a job that runs during the transfer. A job that saves on its stop signal could not save further work.
+func mayResumeDuringMove(task *ledgerpb.Task) bool {
+	return task.Move.Target != "" && task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED && !ledger.SavesOnStopSignal(task)
 }
 
 // mayBeFaster reports whether free load could still help one of the tasks.

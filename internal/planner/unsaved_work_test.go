@@ -265,3 +265,47 @@ func TestNewLeaderForgetsMoveRetryTimes(t *testing.T) {
 	s.drain("p0-c0")
 	expectEqual(t, "has a move", s.tasks["a"].Move != nil, true)
 }
+
+// withSlowState declares a state with a wire time of 32 s.
+func withSlowState(spec *pb.Spec) { spec.StateBytes = 400_000_000 }
+
+func TestDrainLeavesAJobWhoseDeadlineAllowsNoSignalledMove(t *testing.T) {
+	for name, timeout := range map[string]int64{"no time for the signal": 41 * second, "no time for the chain": 70 * second} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			s.submit("a", 1500, 16*second, timeout, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+			s.advance(11 * second)
+			s.drain("p0-c0")
+			s.advance(10 * second)
+			s.expectSuccessInPlace("a")
+		})
+	}
+}
+
+func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 16*second, 41*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+	s.advance(11 * second)
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.Degraded = true
+	s.execute(newPublishCommand(publication))
+	s.advance(commit.ScanInterval)
+	move := s.tasks["a"].Move
+	expectEqual(t, "grace period", move.GetGraceDeadline()-move.GetStartedAt(), 2*second)
+}
+
+func TestJobContinuesAfterAShortCutDuringItsEvacuation(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 12*second, 25*second, asCrashSafeProgram, onCell("p0-c0"))
+	s.drain("p0-c0")
+	attempt := s.tasks["a"].Move.Attempt
+	s.publish("p0-c0", 100)
+	s.advance(second)
+	expectEqual(t, "power during the cut", s.sumPower("a"), 0)
+
+	s.publish("p0-c0", 2000)
+	s.advance(3 * second)
+
+	expectEqual(t, "power after the cut", s.sumPower("a"), 1500)
+	expectEqual(t, "move attempt", s.tasks["a"].Move.GetAttempt(), attempt)
+}

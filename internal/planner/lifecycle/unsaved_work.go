@@ -51,8 +51,12 @@ func ComputeNewInstanceWork(now int64, task *ledgerpb.Task) int64 {
 	if !ledger.IsStarted(task) {
 		return work
 	}
-	graceTime := min(GetGracePeriod(now, task), max(0, ComputeLatestHandoff(now, task)-now)/2)
-	return work + EstimateLostWork(now, task, InterruptionMove) + task.Spec.Power*graceTime
+	return work + EstimateLostWork(now, task, InterruptionMove) + task.Spec.Power*ComputeReservedGraceTime(now, task)
+}
+
+// ComputeReservedGraceTime returns the part of a started task's grace period that a move reserves on its target.
+func ComputeReservedGraceTime(now int64, task *ledgerpb.Task) int64 {
+	return min(GetGracePeriod(now, task), max(0, ComputeLatestHandoff(now, task)-now)/2)
 }
 
 // ComputeLatestHandoff returns the last time at which the target of a move that begins at now can take over and meet the deadline.

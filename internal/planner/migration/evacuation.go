@@ -17,6 +17,9 @@ const handoffMargin = 2_000
 // A job waits for power on its partner for up to holderWaitFactor times the wire time of the states on its failing cell.
 const holderWaitFactor = 3
 
+// A job that has got its stop signal may wait for signalledTransferFactor times the wire time of its state, since a chain has several members.
+const signalledTransferFactor = 3
+
 // evacuateCell re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	m.expediteMoves(now, cell)
@@ -33,6 +36,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case task.HasJobEnded, task.PendingStop != nil, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
+		case !isFailing && m.mustFinishInPlace(now, task):
 		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}
@@ -75,6 +79,17 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 		}
 	}
+}
+
+// mustFinishInPlace reports whether the task's reservation finishes it, and its deadline leaves a move too little time for its stop signal.
+// The signal cannot be undone, and the job then waits for the whole transfer.
+func (m *Manager) mustFinishInPlace(now int64, task *ledgerpb.Task) bool {
+	gracePeriod := lifecycle.GetGracePeriod(now, task)
+	if gracePeriod == 0 || lifecycle.ComputeUncoveredWork(task) > 0 {
+		return false
+	}
+	transferTime := signalledTransferFactor * m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
+	return now+min(gracePeriod, handoffMargin)+transferTime > lifecycle.ComputeLatestHandoff(now, task)
 }
 
 // compareEvacuationOrder orders tasks by priority, then by requested work for each byte to send.
