@@ -205,6 +205,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
 | A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
+| A sensor gap stopped a job with a stop signal for the rest of its move | [bug-hold-outlasts-sensor-gap](bug-hold-outlasts-sensor-gap.md) |
+| A drain moved a job without its stop signal, or too late for its deadline | [bug-move-skips-stop-signal](bug-move-skips-stop-signal.md) |
+| A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
