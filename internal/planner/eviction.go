@@ -275,23 +275,21 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 		return nil
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
-	// Jobs that have yielded go before overrunning ones that have not.
-	instances := slices.Collect(cell.StartedTasks)
-	hasYielded := func(old *ledgerpb.Task) bool {
-		return hasScheduledEviction(old) || !old.HasJobEnded && slices.Contains(old.EvictorIds, task.Id)
-	}
-	slices.SortStableFunc(instances, func(a, b *ledgerpb.Task) int { return lifecycle.CompareBools(hasYielded(b), hasYielded(a)) })
-	for _, old := range instances {
+	var remaining []*ledgerpb.Task
+	for old := range cell.StartedTasks {
 		isNeeded := missing.Memory > 0 && old.Spec.MemoryBytes > 0 || missing.Storage > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
-		isDue, cause := hasYielded(old) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start), lifecycle.GetCause(old)
-		if isNeeded && !isDue && missing.Memory > 0 && mustYieldMemory(old, task) {
-			isDue, cause = true, newMemoryEvictionCause(old, missing.Memory)
-		}
-		if isNeeded && isDue && !ledger.IsEvicted(old) && old.Cell == cell.Name {
+		switch {
+		case !isNeeded || ledger.IsEvicted(old) || old.Cell != cell.Name:
+		case hasYieldedTo(old, task) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start):
 			victim := lifecycle.CopyTask(old)
-			p.evictTask(now, victim, cause)
+			p.evictTask(now, victim, lifecycle.GetCause(old))
 			victims, missing = append(victims, victim), missing.Minus(ledger.GetInstanceFootprint(old.Spec))
+		default:
+			remaining = append(remaining, old)
 		}
+	}
+	if missing.Memory > 0 {
+		victims = append(victims, p.listOverrunEvictions(now, task, remaining, missing.Memory)...)
 	}
 	return victims
 }

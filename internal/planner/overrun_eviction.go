@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -22,6 +25,64 @@ func isLastWindow(task *ledgerpb.Task, start int64) bool {
 func mustYieldMemory(instance, booking *ledgerpb.Task) bool {
 	return ledger.IsOverrunning(instance) && !instance.HasJobEnded && instance.Spec.MemoryBytes > 0 &&
 		booking.Spec.MemoryBytes > 0 && !booking.HasLostOverrun && isLastWindow(booking, booking.Reservation[0].Start)
+}
+
+// hasYieldedTo reports whether instance has a scheduled eviction that the window of booking may carry out.
+func hasYieldedTo(instance, booking *ledgerpb.Task) bool {
+	return hasScheduledEviction(instance) || !instance.HasJobEnded && slices.Contains(instance.EvictorIds, booking.Id)
+}
+
+// selectMemoryVictims returns a minimal subset of candidates that frees missingBytes, or nil if all
+// of them free less. It omits earlier candidates in preference to later ones, and overwrites the slice.
+func selectMemoryVictims(candidates []*ledgerpb.Task, missingBytes int64) []*ledgerpb.Task {
+	surplusBytes := -missingBytes
+	for _, candidate := range candidates {
+		surplusBytes += candidate.Spec.MemoryBytes
+	}
+	if surplusBytes < 0 {
+		return nil
+	}
+	victims := candidates[:0]
+	for _, candidate := range candidates {
+		if candidate.Spec.MemoryBytes <= surplusBytes {
+			surplusBytes -= candidate.Spec.MemoryBytes
+		} else {
+			victims = append(victims, candidate)
+		}
+	}
+	return victims
+}
+
+// listOverrunEvictions returns the next revisions of the overrunning instances whose eviction gives booking the missingBytes of memory that it lacks.
+func (p *Planner) listOverrunEvictions(now int64, booking *ledgerpb.Task, instances []*ledgerpb.Task, missingBytes int64) (victims []*ledgerpb.Task) {
+	candidates := slices.DeleteFunc(instances, func(old *ledgerpb.Task) bool { return !mustYieldMemory(old, booking) })
+	slices.SortStableFunc(candidates, func(a, b *ledgerpb.Task) int {
+		return cmp.Or(lifecycle.CompareBools(hasYieldedTo(a, booking), hasYieldedTo(b, booking)),
+			cmp.Compare(lifecycle.EstimateLostWork(now, b, lifecycle.InterruptionFence), lifecycle.EstimateLostWork(now, a, lifecycle.InterruptionFence)))
+	})
+	for _, old := range selectMemoryVictims(candidates, missingBytes) {
+		victim := lifecycle.CopyTask(old)
+		p.evictTask(now, victim, newMemoryEvictionCause(old, missingBytes))
+		victims = append(victims, victim)
+	}
+	return victims
+}
+
+// isMemoryVictim reports whether the window of booking needs the memory of task,
+// given that the timeline of cell lacks missingBytes for both at its start.
+func isMemoryVictim(cell *ledger.Cell, task, booking *ledgerpb.Task, missingBytes int64) bool {
+	var candidates []*ledgerpb.Task
+	for other := range cell.StartedTasks {
+		occupation := ledger.GetOccupation(other, task.Cell)
+		switch {
+		case other.Id == task.Id || other.Cell != task.Cell || ledger.IsEvicted(other) || occupation.End <= booking.Reservation[0].Start:
+		case hasYieldedTo(other, booking):
+			missingBytes -= occupation.Load.Memory
+		case mustYieldMemory(other, booking):
+			candidates = append(candidates, other)
+		}
+	}
+	return slices.Contains(selectMemoryVictims(append(candidates, task), missingBytes), task)
 }
 
 // newMemoryEvictionCause returns the cause of an eviction of task for a window that lacks missingBytes of memory.
@@ -62,7 +123,8 @@ func (p *Planner) scheduleOverrunEviction(now int64, task *ledgerpb.Task) {
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
 	for booking := range cell.Tasks() {
-		if ledger.HasAdvanceReservation(booking) && booking.Reservation[0].Start == time && mustYieldMemory(task, booking) {
+		if ledger.HasAdvanceReservation(booking) && booking.Reservation[0].Start == time && mustYieldMemory(task, booking) &&
+			isMemoryVictim(cell, task, booking, shortfall.GetDeficit()) {
 			p.addEvictor(task, booking.Id)
 			p.deferOrStop(now, task, newMemoryEvictionCause(task, shortfall.GetDeficit()))
 			return

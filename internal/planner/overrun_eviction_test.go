@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestBookingWithoutSlackEvictsAnOverrunningJob(t *testing.T) {
@@ -49,4 +51,41 @@ func TestOverrunningJobSavesForATaskThatCannotOutwaitItsExtension(t *testing.T) 
 	s.awaitSave("job", second)
 	s.advanceEndless("job", extensionEnd-s.now)
 	s.expectStatus("waiter", pb.Status_STATUS_STARTED)
+}
+
+func TestBookingEvictsOnlyOverrunningJobsWhoseMemoryItNeeds(t *testing.T) {
+	for name, c := range map[string]struct {
+		largeDuration int64
+		bookingStatus pb.Status
+	}{
+		"large job exits late": {10 * second, pb.Status_STATUS_PENDING},
+		"large job overruns":   {3 * second, pb.Status_STATUS_STARTED},
+	} {
+		for delay := int64(3 * second); delay < 20*second; delay += 1700 {
+			t.Run(fmt.Sprint(name, "/delay=", delay), func(t *testing.T) {
+				s := newTestShard(t, 3, 1)
+				s.hasManualExits = true
+				advanceWithoutExits := func(duration int64) {
+					for end := s.now + duration; s.now < end; s.advance(50) {
+						for _, requestID := range []string{"small", "large"} {
+							if task := s.tasks[requestID]; task != nil && ledger.IsStarted(task) && lifecycle.ComputeRemainingWork(s.now, task) <= 0 {
+								s.execute(s.newProgressCommand(task, ledger.EstimateWorkDone(task, s.now)))
+							}
+						}
+					}
+				}
+				s.submit("small", 20, second, hour, mayOverrun, withMemory(cellMemory/32), onPlatform("p0"))
+				advanceWithoutExits(delay)
+				s.submit("large", 20, c.largeDuration, hour, mayOverrun, withMemory(cellMemory*6/10), onPlatform("p0"))
+				s.submit("booking", 20, minute, 10*second+minute+2*second, withMemory(cellMemory*6/10), onPlatform("p0"), startingAt(s.now+10*second))
+				s.expectReservedWindow("booking", true)
+
+				advanceWithoutExits(10*second + 700)
+
+				s.expectFirstInstanceRunning("small")
+				expectEqual(t, "small job has a scheduled eviction", hasScheduledEviction(s.tasks["small"]), false)
+				s.expectStatus("booking", c.bookingStatus)
+			})
+		}
+	}
 }
