@@ -11,6 +11,6 @@
 That left a result which only earlier agents serve. They store its manifest whole, so a server now reads that from the start of a fetch if the reply lacks `lists_empty_directories`.
 Such an agent refuses a consumer's fetch, so the consumer asks its other sources, and last the server's relay, for the directories.
 
-**Cost.** During an upgrade, a task input may come from another platform. The lookup of a remote task input of 1 MiB or more reads one more record. While only earlier agents serve a result, each listing transfers its manifests, and a consumer makes one more round trip for each file and holder. Two protocol fields.
+**Cost.** During an upgrade, a task input may come from another platform. The lookup of a remote task input of 1 MiB or more reads one more record. While only earlier agents serve a result, each listing transfers its manifests, and a consumer makes [one more request to each holder and the relay](bug-old-holder-stalls-consumer.md). Two protocol fields.
 
 **Tests.** `internal/server/holder_order_test.go`, `TestEmptyDirectoriesOfAnEarlierHolderComeFromItsManifest` and `TestCopyFromAnEarlierHolderIsIncompleteIfARelayCanCompleteIt`.

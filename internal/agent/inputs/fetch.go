@@ -71,10 +71,17 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 		return s.network.PaceReception(ctx, byteCount)
 	}
 	var failures []error
+	hasAllFiles := false
 	copyFrom := func(onRead func(int) error, open func() (Tree, error)) bool {
 		tree, err := open()
 		if err == nil {
-			err = copyContent(tree, source, e.directory, onRead)
+			if hasAllFiles {
+				err = copyEmptyDirectories(tree, source, e.directory)
+			} else {
+				err = copyContent(tree, source, e.directory, onRead)
+				// That error follows the last file. Another pass would cost a round trip for each.
+				hasAllFiles = errors.Is(err, checkpoint.ErrNoDirectoryList)
+			}
 			tree.Close()
 		}
 		failures = append(failures, err)
@@ -127,14 +134,19 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRea
 		}
 	}
 	if source.Sha256 == "" {
-		return copyEmptyDirectories(tree, source, root)
+		return copyEmptyDirectories(tree, source, directory)
 	}
 	_, err = os.Stat(filepath.Join(directory, source.Path))
 	return err
 }
 
 // copyEmptyDirectories creates source.Path, which a task without outputs may lack, and the empty directories of tree below it.
-func copyEmptyDirectories(tree Tree, source *agentpb.InputSource, root *os.Root) error {
+func copyEmptyDirectories(tree Tree, source *agentpb.InputSource, directory string) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	parent := source.Path
 	names, err := tree.ListEmptyDirectories()
 	// Only a server of an earlier release offers no relay for such a holder.
