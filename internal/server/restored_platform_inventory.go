@@ -70,7 +70,8 @@ func (s *directoryCache) movePlatformOfCell(ctx context.Context, cell string, ow
 		return err
 	}
 	_, err = s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-		if edited.GetAssignmentTime(platform) < backupTime {
+		// If the platform has moved to owner, and no cell had joined that, the versions may predate the move.
+		if assignedAt := edited.GetAssignmentTime(platform); assignedAt < backupTime && (assignedAt == 0 || len(servedCells) > 0) {
 			edited.Platforms[platform] = target
 			edited.SetAssignmentTime(platform, backupTime)
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
@@ -17,15 +18,27 @@ func TestInventoryWithAnotherShardsTaskShowsALostMove(t *testing.T) {
 		servedCell    string
 		idOffset      uint64
 		expectedShard uint32
+		// hasMoved is set if p0 was retired, and added to shard 0, before the backup.
+		hasMoved bool
 	}{
-		"cell that had joined the former shard": {"p0-c0", 0, 1},
-		"platform that had no agent":            {"", 0, 1},
-		"cell that has missed an earlier move":  {"p0-c1", 0, 0},
-		"another task with the request ID":      {"p0-c0", 1, 0},
+		"cell that had joined the former shard":  {"p0-c0", 0, 1, false},
+		"platform that had no agent":             {"", 0, 1, false},
+		"cell that has missed an earlier move":   {"p0-c1", 0, 0, false},
+		"another task with the request ID":       {"p0-c0", 1, 0, false},
+		"move that the backup has":               {"", 0, 0, true},
+		"cell that had followed an earlier move": {"p0-c0", 0, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+			if test.hasMoved {
+				require.Value(c.operator.Cluster.RetirePlatform(ctx, &umbrav1.RetirePlatformRequest{Platform: "p0"}))
+				require.Value(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p0", Shard: new(uint32(0))}))
+				server := c.nodes["s0"].server
+				require.WaitUntil(t, "the time of the move has passed", func() bool {
+					return server.readLedgerTime().UnixMilli() > server.loadView().GetAssignmentTime("p0")+100
+				})
+			}
 			c.publishCells("p0", "p1")
 			registration := &ledgerpb.Registration{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{DiskId: 1}}
 			if test.servedCell != "" {
