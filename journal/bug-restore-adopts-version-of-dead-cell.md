@@ -9,5 +9,6 @@
 **Fix.** Only a cell whose disk differs from the backup's counts, and only while a holder of the version is connected.
 
 **Cost.** An acknowledged version is discarded if two of its three disks are lost, and the third cannot be copied because it is unreachable. So it is if the copy fails for another reason, and the backup lacks those two cells.
+That remains the known issue `restore-discards-last-copy`. The attempt to adopt such a version caused this bug: the inventories equal those of an unacknowledged version, and an unreachable holder cannot be told from a dead one.
 
-**Test.** `TestRestoreKeepsTheCheckpointIfTheCopyOfAnUnacknowledgedVersionFails`.
+**Test.** `TestRestoreKeepsTheCheckpointIfTheCopyOfAnUnacknowledgedVersionFails`. The expected failure is `TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable`.

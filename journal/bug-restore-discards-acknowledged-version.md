@@ -11,6 +11,6 @@
 **Cost.** An unacknowledged version with two copies may replace one with three, until repair adds the third.
 
 **Second case.** If two of the three holders returned with empty disks, and the third had missed the acknowledgement, the inventories equalled those of a capture that was never copied.
-That version was still discarded. It was the known issue `restore-discards-last-copy`, and is [fixed](bug-restore-discards-last-copy.md).
+That version was still discarded. It was the known issue `restore-discards-last-copy`, and is [fixed](bug-restore-discards-last-copy.md) unless [the last copy cannot be fetched](bug-restore-adopts-version-of-dead-cell.md).
 
 **Test.** `planner.TestRestoreKeepsOutputsOfACheckpointThatLostOneHolder`.

@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -106,4 +108,26 @@ func TestRestoreKeepsTheCheckpointIfTheCopyOfAnUnacknowledgedVersionFails(t *tes
 			expectEqual(t, "sequence of the checkpoint", s.tasks["job"].Checkpoint.GetContent().GetSequence(), 1)
 		})
 	}
+}
+
+func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.T) {
+	s := newTestShard(t, 5, 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	s.restore(minute)
+	// Sequence 2 is acknowledged, which no inventory shows. Two of its copies were on these disks.
+	for index, cell := range []string{"p3-c0", "p4-c0"} {
+		s.register(cell, &pb.Agent{DiskId: uint64(100 + index), BootId: 1})
+		s.sendInventory(cell, &pb.InventoryReport{})
+	}
+	s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredCheckpoint(task, 1, 2, 2))
+
+	// p0-c0 has the third copy on an intact disk, and is partitioned.
+	s.advanceHearing(30*second, "p1-c0", "p2-c0", "p3-c0", "p4-c0")
+	s.execute(newFinishCommand(true))
+
+	var violation error
+	if outputCount := s.tasks["job"].Checkpoint.GetOutputCount(); outputCount != 2 {
+		violation = fmt.Errorf("output count = %d, expected 2", outputCount)
+	}
+	require.ExpectedFailure(t, "restore-discards-last-copy", violation)
 }
