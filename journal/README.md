@@ -337,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast lifted an observed cut | [bug-observed-cut-during-ramp](bug-observed-cut-during-ramp.md) |
 | A requeue resumed behind the outputs of an earlier agent's result | [bug-old-agent-result-is-requeued](bug-old-agent-result-is-requeued.md) |
 | A holder of an earlier release hid empty directories | [bug-old-holder-hides-empty-directories](bug-old-holder-hides-empty-directories.md) |
+| A consumer of many files took minutes to start during an upgrade | [bug-old-holder-stalls-consumer](bug-old-holder-stalls-consumer.md) |
 | A resumed watch showed old revisions with a later spec | [bug-old-revision-with-later-spec](bug-old-revision-with-later-spec.md) |
 | A requeue hid the earlier verdicts | [bug-only-last-verdict](bug-only-last-verdict.md) |
 | The oscillation rule rejected tasks on an idle fleet | [bug-oscillation-rejects-tasks](bug-oscillation-rejects-tasks.md) |
@@ -414,6 +415,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore dropped the shortening of a deadline | [bug-restore-drops-shortened-deadline](bug-restore-drops-shortened-deadline.md) |
 | A restore failed a task that had attempts left | [bug-restore-fails-task-with-attempts-left](bug-restore-fails-task-with-attempts-left.md) |
 | A restore from a stale directory reverted a platform's move | [bug-stale-directory-reverts-platform-move](bug-stale-directory-reverts-platform-move.md) |
+| A stale cell reverted a platform's move that the backup had | [bug-stale-cell-reverts-backed-up-move](bug-stale-cell-reverts-backed-up-move.md) |
 | A restore that waited for a cell ended a follower of logs | [bug-restore-ends-log-follower](bug-restore-ends-log-follower.md) |
 | A restore ran a failed job again | [bug-restore-reruns-failed-job](bug-restore-reruns-failed-job.md) |
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
