@@ -133,6 +133,7 @@ These describe the commits that they name.
 | Weakened and contradicting promises about requests and quotas | [promises-shards](promises-shards.md) |
 | Known issues of copies and moves that stay open | [open-issues-moves](open-issues-moves.md) |
 | Known issues of jobs and telemetry that stay open | [open-issues-jobs](open-issues-jobs.md) |
+| Known issues of overruns that stay open | [open-issues-overruns](open-issues-overruns.md) |
 | Known issues of finite bandwidth, time and foresight | [open-issues-capacity](open-issues-capacity.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
@@ -264,6 +265,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A window evicted overrunning jobs whose memory it did not need | [bug-window-evicts-unrelated-overruns](bug-window-evicts-unrelated-overruns.md) |
 | Overrunning jobs stopped each other in turn under an energy quota | [bug-overruns-cycle-under-energy-quota](bug-overruns-cycle-under-energy-quota.md) |
 | Overrunning jobs stopped each other in turn for the power of a cell | [bug-overruns-cycle-for-power](bug-overruns-cycle-for-power.md) |
+| A task with `max_duration` was rejected behind an overrunning job | [bug-lost-overrun-mark-survives-update](bug-lost-overrun-mark-survives-update.md) |
+| A job that lost an overrun ignored a free window on another cell | [bug-marked-job-tries-no-other-cell](bug-marked-job-tries-no-other-cell.md) |
 | The quota of an overrun went to a stopped job, and not to its claimant | [bug-overrun-claim-feeds-stopped-job](bug-overrun-claim-feeds-stopped-job.md) |
 | Any waiting task paused an overrunning job for the rest of its move | [bug-waiter-stalls-moving-overrun](bug-waiter-stalls-moving-overrun.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |

@@ -26,6 +26,24 @@ func (p *Planner) markLostOverruns(transaction *ledgerpb.Transaction) {
 	}
 }
 
+// nominateOtherCell proposes free load outside excludedCell for which mayStopOverrun is false. The nomination has no cell if it finds none.
+func (p *Planner) nominateOtherCell(now int64, task *ledgerpb.Task, excludedCell *cellEntry) nomination {
+	excludedNames := []string{excludedCell.name}
+	for range preemptionProbeCount {
+		search := p.newSearch(now, task)
+		search.isExcluded = func(cell *ledger.Cell) bool { return slices.Contains(excludedNames, cell.Name) }
+		search.searchCells(p.listPreferredCells(task))
+		if search.best == nil {
+			break
+		}
+		if nominee := search.nominateBest(); !p.mayStopOverrun(now, task.Id, &nominee) {
+			return nominee
+		}
+		excludedNames = append(excludedNames, search.best.name)
+	}
+	return nomination{}
+}
+
 // mayStopOverrun reports whether nominee, a placement of task taskID, stops or evicts an overrunning job, or has a window that would stop a job once it overruns.
 func (p *Planner) mayStopOverrun(now int64, taskID uint64, nominee *nomination) bool {
 	isStopped := func(victim *ledgerpb.Task) bool {

@@ -95,3 +95,42 @@ func TestOverrunsDoNotCycleForQuotaBeforeVersion3(t *testing.T) {
 	s.expectStatus("job1", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "has_lost_overrun", s.tasks["job0"].HasLostOverrun, false)
 }
+
+// loseOverrun makes "job" lose its overrun on p0 to "batch", which then overruns there. Neither may be suspended.
+func (s *testShard) loseOverrun() {
+	s.Helper()
+	s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension, func(spec *pb.Spec) { spec.Platforms = []string{"p0", "p1"} })
+	s.advanceEndless("job", 5*second)
+	s.submit("batch", 1000, 2*second, hour, asBatch, mayOverrun, withoutSuspension, onPlatform("p0"))
+	s.advance(second)
+	s.execute(s.newProgressCommand(s.tasks["batch"], 4*second*1000*watt))
+	s.advanceEndless("batch", 4*second)
+	s.expectFirstInstanceRunning("batch")
+	expectEqual(s, "has_lost_overrun", s.tasks["job"].HasLostOverrun, true)
+}
+
+func TestUpdateThatSetsMaxDurationClearsALostOverrun(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.loseOverrun()
+	s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 3*minute}))
+	expectEqual(t, "has_lost_overrun after a new deadline", s.tasks["job"].HasLostOverrun, true)
+
+	s.execute(newUpdateCommand("job", &pb.Amendment{MaxDuration: 20 * second}))
+	s.advanceEndless("batch", 30*second)
+
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestJobThatLostItsOverrunReservesAWindowOnAnotherCell(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.submit("blocker", 1000, 30*second, 31*second, asCritical, withoutSuspension, onPlatform("p1"))
+	s.loseOverrun()
+
+	s.expectReservedWindow("job", true)
+	expectEqual(t, "cell", s.tasks["job"].Cell, "p1-c0")
+	s.submit("later", 1000, 10*minute, hour, withoutSuspension, onPlatform("p1"))
+	s.advanceEndless("batch", 40*second)
+
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+	s.expectFirstInstanceRunning("batch")
+}

@@ -120,7 +120,12 @@ func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenan
 func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
 	nominee := p.searchPlacement(now, task, owner)
 	if task.HasLostOverrun && nominee.cell != nil && p.mayStopOverrun(now, task.Id, &nominee) {
-		return nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(nominee.profile[0].Start)}
+		// The next search invalidates nominee.profile.
+		wait := nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(nominee.profile[0].Start)}
+		if alternative := p.nominateOtherCell(now, task, nominee.cell); alternative.cell != nil {
+			return alternative
+		}
+		return wait
 	}
 	return nominee
 }

@@ -1,0 +1,68 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.submit("filler", 1000, 10*minute, hour, asBatch, onPlatform("p1"))
+	s.loseOverrun()
+
+	s.advanceEndless("batch", 2*minute)
+
+	var violation error
+	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		violation = fmt.Errorf("the job has status=%v, expected it to preempt the filler and succeed", status)
+	}
+	require.ExpectedFailure(t, "overrun-hides-preemption", violation)
+}
+
+func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
+	s := newShardWithOverrun(t, 10*second)
+	s.submit("other/filler", 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform("p1"))
+	s.submit("waiter", 800, 2*second, hour, onPlatform("p1"))
+
+	s.advanceEndless("job", minute)
+
+	var violation error
+	if power := s.sumPower("job"); power != 800 {
+		violation = fmt.Errorf("the job has power=%d W, expected 800 W until the window of the waiter is near", power)
+	}
+	require.ExpectedFailure(t, "distant-window-takes-quota-at-extension-end", violation)
+}
+
+func TestOverrunHasPowerThroughoutItsQuotaSave(t *testing.T) {
+	s := newShardWithOverrun(t, 5*second, asBatch, withMemory(cellMemory), withGracePeriod(10*second), withSmallState)
+	s.submit("waiter", 800, 5*second, 90*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+	s.expectSave("job")
+
+	s.advanceEndless("job", 7*second)
+
+	var violation error
+	if job := s.tasks["job"]; job.Status != pb.Status_STATUS_STARTED || lifecycle.GetReservationEnd(job) <= s.now {
+		violation = fmt.Errorf("the job has status=%v and reservation=%v at now=%d, expected power for its grace period of 10 s", job.Status, job.Reservation, s.now)
+	}
+	require.ExpectedFailure(t, "quota-save-ends-with-extension", violation)
+}
+
+func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension)
+	s.advanceEndless("job", 5*second)
+	s.submit("batch", 1000, 2*second, hour, asBatch, mayOverrun, withoutSuspension)
+	expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, true)
+
+	s.advanceEndless("batch", 5*second)
+
+	var violation error
+	if batch := s.tasks["batch"]; batch.Epoch != 1 {
+		violation = fmt.Errorf("the batch job has epoch=%d, expected its first instance", batch.Epoch)
+	}
+	require.ExpectedFailure(t, "lost-overrun-stops-beginning-overrun", violation)
+}
