@@ -275,6 +275,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task preferred victims of its own shard | [bug-quota-victims-prefer-own-shard](bug-quota-victims-prefer-own-shard.md) |
 | No quota share moved while shard 0 was down | [bug-quota-shares-need-shard-0](bug-quota-shares-need-shard-0.md) |
 | A takeover of the shares reverted a quota | [bug-takeover-reverts-quota](bug-takeover-reverts-quota.md) |
+| An overrunning job lost its power during a save for quota | [bug-quota-save-ends-with-extension](bug-quota-save-ends-with-extension.md) |
 | A shard's failover made a critical task drop a job | [bug-short-shard-outage-drops-job](bug-short-shard-outage-drops-job.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |

@@ -1,11 +1,10 @@
 # Known issues of overruns that stay open
 
-An independent test of overruns found the first three, and a regression test of the planner the last.
+An independent test of overruns found the first two, and a regression test of the planner the last.
 No fix was attempted: each changes how jobs yield to each other, and there was no time for an independent test of that. The causes come from reading the code.
 
 | Issue | Symptom | Cause | Proposed fix | Test |
 | --- | --- | --- | --- | --- |
 | `distant-window-takes-quota-at-extension-end` | A job was suspended for a window 10 minutes ahead, and rejected. Release c299a07 finishes it. | `mustOfferQuota` lets the reservation end for any waiter, which is then not blocked, so `computeQuotaYieldTime` does not apply. | Offer the quota only to a waiter whose window is near. | `TestSuspendableOverrunKeepsItsQuotaFromADistantWindow` |
-| `quota-save-ends-with-extension` | A job was evicted within its grace period, and restarted at step 0. | `addEvictionSaves` starts a move without a target, which `mayExtendReservation` does not extend. | Extend the reservation by the save time when the save starts. | `TestOverrunHasPowerThroughoutItsQuotaSave` |
 | `overrun-hides-preemption` | A job that lost an overrun was rejected although it could preempt a batch job. | `nominatePlacement` vetoes the best placement, and [then searches only free load](bug-marked-job-tries-no-other-cell.md). | Exclude vetoed cells from `findPreemptionPlan`. | `TestJobThatLostItsOverrunPreemptsOnAnotherCell` |
 | `lost-overrun-stops-beginning-overrun` | A job that lost an overrun stopped another job as its overrun began. | `mayStopOverrun` allows every immediate start, also one at the end of another job's reservation. | Check the reservations that end between now and the start. | `TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins` |

@@ -50,10 +50,11 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
-// mayExtendReservation reports whether a started task may get more of its cell's load. A job runs on during
-// its move to another cell, unless it was deferred. A move without a target only ends the job's use of the cell.
+// mayExtendReservation reports whether a started task may get more of its cell's load. Unless it was deferred, a job runs
+// on during its move to another cell, and during a save for quota that needs its stop signal.
 func mayExtendReservation(task *ledgerpb.Task) bool {
-	return task.Move == nil || task.Move.Target != "" && ledger.IsAccepting(task.Decision.Outcome)
+	needsPower := task.Move.GetTarget() != "" || isSavingForQuota(task) && task.Spec.StopGracePeriod > 0
+	return task.Move == nil || needsPower && ledger.IsAccepting(task.Decision.Outcome)
 }
 
 // limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota.

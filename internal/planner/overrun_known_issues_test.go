@@ -6,7 +6,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
@@ -35,20 +34,6 @@ func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
 		violation = fmt.Errorf("the job has power=%d W, expected 800 W until the window of the waiter is near", power)
 	}
 	require.ExpectedFailure(t, "distant-window-takes-quota-at-extension-end", violation)
-}
-
-func TestOverrunHasPowerThroughoutItsQuotaSave(t *testing.T) {
-	s := newShardWithOverrun(t, 5*second, asBatch, withMemory(cellMemory), withGracePeriod(10*second), withSmallState)
-	s.submit("waiter", 800, 5*second, 90*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
-	s.expectSave("job")
-
-	s.advanceEndless("job", 7*second)
-
-	var violation error
-	if job := s.tasks["job"]; job.Status != pb.Status_STATUS_STARTED || lifecycle.GetReservationEnd(job) <= s.now {
-		violation = fmt.Errorf("the job has status=%v and reservation=%v at now=%d, expected power for its grace period of 10 s", job.Status, job.Reservation, s.now)
-	}
-	require.ExpectedFailure(t, "quota-save-ends-with-extension", violation)
 }
 
 func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestTaskTakesTheQuotaAndTheMemoryOfOneJob(t *testing.T) {
@@ -60,4 +61,16 @@ func TestCriticalTaskLeavesTheQuotaToAJobWhoseExitItAwaits(t *testing.T) {
 	s.advance(31 * second)
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
 	s.expectStatus("critical", pb.Status_STATUS_STARTED)
+}
+
+func TestOverrunHasPowerThroughoutItsQuotaSave(t *testing.T) {
+	s := newShardWithOverrun(t, 5*second, asBatch, withMemory(cellMemory), withGracePeriod(10*second), withSmallState)
+	s.submit("waiter", 800, 5*second, 90*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+	s.expectSave("job")
+
+	s.advanceEndless("job", 7*second)
+
+	if job := s.tasks["job"]; job.Status != pb.Status_STATUS_STARTED || lifecycle.GetReservationEnd(job) <= s.now {
+		t.Errorf("the job has status=%v and reservation=%v at now=%d, expected power for its grace period of 10 s", job.Status, job.Reservation, s.now)
+	}
 }
