@@ -7,9 +7,12 @@ One with slightly more slack was signalled, waited for twice the wire time, and 
 
 **Cause.** The grace period was shortened to nothing, although the planner assumed that the job would save. A drain did not compare the transfer with the slack.
 
-**Fix.** A drain leaves a covered job in place if its slack is less than three wire times and its grace period, of which at most 2 s count.
-Any move of a job that saves only on its signal keeps the grace time that it reserves on the target, which is at most half of the slack.
+**Fix.** A drain without a maintenance leaves a covered job in place if its slack is less than three wire times and its grace period, of which at most 2 s count.
+A job that saves only on its signal, and leaves a healthy cell, keeps the grace time that it reserves on the target, which is at most half of the slack.
 
 **Cost.** A drain waits until such a job has finished.
 
-**Tests.** `TestDrainLeavesAJobWhoseDeadlineAllowsNoSignalledMove` and `TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves`.
+**Tests.** `TestDrainLeavesAJobWhoseDeadlineAllowsNoSignalledMove` and `TestMaintenanceGivesAnOverrunningJobItsGracePeriod`.
+
+**Two parts were undone** after a further independent test. Leaving the job in place before a maintenance let the window stop an overrun without its signal.
+Keeping the grace time on a degraded cell got two jobs rejected that had succeeded without their signals. The planner knows only the declared size of a state, so either choice is wrong for some job: `degraded-move-misjudges-signal` stays open.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
 func TestSignalledJobContinuesAfterAShortCutDuringItsMove(t *testing.T) {
@@ -45,4 +46,21 @@ func TestTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
 		violation = fmt.Errorf("outcome=%v a minute after the deadline, expected a final one", live.Decision.Outcome)
 	}
 	require.ExpectedFailure(t, "move-outlasts-deadline", violation)
+}
+
+func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 16*second, 41*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+	s.advance(11 * second)
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.Degraded = true
+	s.execute(newPublishCommand(publication))
+	s.advance(commit.ScanInterval)
+	move := s.tasks["a"].Move
+	expectEqual(t, "has a move", move != nil, true)
+	var violation error
+	if gracePeriod := move.GraceDeadline - move.StartedAt; gracePeriod != 2*second {
+		violation = fmt.Errorf("grace period = %d ms, expected 2000 ms", gracePeriod)
+	}
+	require.ExpectedFailure(t, "degraded-move-misjudges-signal", violation)
 }

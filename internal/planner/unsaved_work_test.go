@@ -282,14 +282,14 @@ func TestDrainLeavesAJobWhoseDeadlineAllowsNoSignalledMove(t *testing.T) {
 	}
 }
 
-func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {
+func TestMaintenanceGivesAnOverrunningJobItsGracePeriod(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.submit("a", 1500, 16*second, 41*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
-	s.advance(11 * second)
-	publication := s.newPublication("p0-c0", 2000)
-	publication.Telemetry.Degraded = true
-	s.execute(newPublishCommand(publication))
-	s.advance(commit.ScanInterval)
+	s.submit("a", 1500, 4*second, 36*second, mayOverrun, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+	s.advanceEndless("a", 5*second)
+
+	s.scheduleMaintenance("p0-c0", 12*second, minute)
+
+	s.advanceEndless("a", 2*second)
 	move := s.tasks["a"].Move
 	expectEqual(t, "grace period", move.GetGraceDeadline()-move.GetStartedAt(), 2*second)
 }

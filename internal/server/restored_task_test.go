@@ -1,6 +1,8 @@
 package server
 
 import (
+	"errors"
+	"io"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -69,4 +71,25 @@ func TestRestoreWithholdsWhatAnInventoryMayChangeUntilAForcedFinish(t *testing.T
 	}
 	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 	expectCodes(codes.OK, codes.OK)
+}
+
+func TestRestoredTaskThatNeverStartedHasEmptyLogs(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 1, Platforms: []string{"p0"}}), t.Context()
+	c.publishCells("p0")
+	program := newTestSpec(10)
+	program.Driver = &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"true"}}}
+	require.Value(c.tenant.Submit(ctx, "program", program))
+	file := c.createBackup()
+	c.destroyServer("s0")
+	c.restoreServers(file, nil, "s0")
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
+	require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "program"}))
+
+	_, err := require.Value(umbrav1.NewOutputServiceClient(c.operator).ReadLogs(ctx, &umbrav1.ReadLogsRequest{Tenant: testTenant, RequestId: "program"})).Recv()
+
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	require.ExpectedFailure(t, "restore-expires-logs-of-unstarted-task", err)
 }

@@ -36,7 +36,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case task.HasJobEnded, task.PendingStop != nil, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
-		case !isFailing && m.mustFinishInPlace(now, task):
+		case !isFailing && !cell.Record.DrainsForMaintenance && m.mustFinishInPlace(now, task):
 		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}

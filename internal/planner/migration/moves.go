@@ -88,7 +88,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 		if task.Spec.StopGracePeriod > 0 {
 			move.ExpiresAt += task.Spec.StopGracePeriod
 			move.GraceDeadline = max(now, lifecycle.ComputeLatestHandoff(now, task)-m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task)))
-			if ledger.SavesOnStopSignal(task) {
+			if ledger.SavesOnStopSignal(task) && !m.isFailing(task.Cell) {
 				// The target's reservation assumes that the job saves, and its state may be smaller than declared.
 				move.GraceDeadline = max(move.GraceDeadline, now+lifecycle.ComputeReservedGraceTime(now, task))
 			}
