@@ -54,8 +54,3 @@ The two late publications and the ledger time that was 1.5 s ahead were never ex
 The leader's growth of 85 MB a minute after a stall was [attributed to huge pages](shard-loop.md), which the server now limits. It [did not repeat](leads-consensus.md).
 
 **Test.** `store.TestAuditRecordsExpire`.
-
-## A batch task idles an overrunning job
-
-`batch-waiter-idles-overrun`, from an independent test of overruns. By reading, the job lets its reservation end to offer its quota, the task does not evict until it is urgent, and the job resumes only at its own retry.
-On real processes nothing ran for 19 of 40 s; c299a07 never idled the job. No fix was tried.

@@ -400,6 +400,9 @@ func getOverdueTime(task *ledgerpb.Task) int64 {
 func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
 	p.committer.AddCost(1)
+	if w.promotedPriority != 0 {
+		defer p.scheduleOverrunResumption(now, w.owner)
+	}
 	switch {
 	case w.reservedCell != nil:
 		// Its earliest start has come, or its avoidance of a cell has ended, so free load may now pull it forward.
@@ -437,6 +440,9 @@ func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
 		return
 	}
 	nominee := p.nominateTask(now, old, w.owner)
+	if p.resumeOverrunsBeforeWindow(now, old, w.owner, &nominee) {
+		nominee = p.nominateTask(now, old, w.owner)
+	}
 	if nominee.cell != nil {
 		task := lifecycle.CopyTask(old)
 		p.commitRetry(now, w, old, append(p.applyNomination(now, task, &nominee), task)...)

@@ -22,7 +22,8 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked && !ledger.IsOverrunning(old) {
 		p.awaitQuotaYield(now, old, p.planQuotaPreemption(now, old, p.getTenant(old.Tenant)))
 	}
-	if p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task) {
+	mustYieldQuota := ledger.IsOverrunning(task) && p.mustOfferQuota(task)
+	if !mustYieldQuota && p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task) {
 		_ = p.committer.CommitTasks(now, task)
 		return
 	}

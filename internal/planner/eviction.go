@@ -216,7 +216,7 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	// The extension outlasts the eviction, so the job remains a waiter and gets its save time.
 	extraWork, runTime := task.ExtraWork, computeRunTime(now, task)
 	task.ExtraWork = task.Spec.Power * (runTime + evictionTime - now + lifecycle.MinOverrunStep - task.Spec.Duration)
-	if !p.mustOfferQuota(task) && p.limitExtension(task, runTime) && p.reserveRunUntil(now, task, cell, evictionTime) {
+	if p.limitExtension(task, runTime) && p.reserveRunUntil(now, task, cell, evictionTime) {
 		return true
 	}
 	task.ExtraWork = extraWork

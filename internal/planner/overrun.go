@@ -181,15 +181,17 @@ func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 		}
 	}
 	for _, id := range ids {
-		old := p.state.Task(id)
-		if old.Move != nil || lifecycle.GetReservationEnd(old) > now || p.mustOfferQuota(old) {
-			continue
-		}
-		task := lifecycle.CopyTask(old)
-		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); !isBlocked && (p.extendOverrun(now, task) || p.continueUntilEviction(now, task)) {
-			_ = p.committer.CommitTasks(now, task)
+		if old := p.state.Task(id); old.Move == nil && lifecycle.GetReservationEnd(old) <= now && !p.mustOfferQuota(old) {
+			p.resumeOverrun(now, old)
 		}
 	}
+}
+
+// resumeOverrun commits a reservation for old, an overrunning job, if its quota and its cell's free load allow one, and reports whether it has.
+func (p *Planner) resumeOverrun(now int64, old *ledgerpb.Task) bool {
+	task := lifecycle.CopyTask(old)
+	_, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant))
+	return !isBlocked && (p.extendOverrun(now, task) || p.continueUntilEviction(now, task)) && p.committer.CommitTasks(now, task) == nil
 }
 
 // countOverrun adds task, which may be nil, to overrunCounts, multiplied by sign.

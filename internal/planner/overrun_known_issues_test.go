@@ -22,20 +22,6 @@ func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
 	require.ExpectedFailure(t, "overrun-hides-preemption", violation)
 }
 
-func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
-	s := newShardWithOverrun(t, 10*second)
-	s.submit("other/filler", 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform("p1"))
-	s.submit("waiter", 800, 2*second, hour, onPlatform("p1"))
-
-	s.advanceEndless("job", minute)
-
-	var violation error
-	if power := s.sumPower("job"); power != 800 {
-		violation = fmt.Errorf("the job has power=%d W, expected 800 W until the window of the waiter is near", power)
-	}
-	require.ExpectedFailure(t, "distant-window-takes-quota-at-extension-end", violation)
-}
-
 func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension)

@@ -362,6 +362,7 @@ func (p *Planner) promoteWaiters(now int64) {
 		}
 		owner.isUnderShare = false
 		p.tenants.underShare = p.tenants.underShare[1:]
+		p.scheduleOverrunResumption(now, owner)
 	}
 }
 

@@ -70,6 +70,8 @@ type tenant struct {
 	isUnderShare bool
 	// blockedOverrunIDs holds overrunning jobs that the share has kept suspended. Some may have resumed since.
 	blockedOverrunIDs []uint64
+	// suspendedOverrunIDs holds the overrunning instances without a reservation. It is nil if there is none.
+	suspendedOverrunIDs *btree.Set[uint64]
 	// overQuotaCounts counts the waiters in tierOverQuota without isAboveQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
@@ -184,6 +186,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		owner.reservedWork += sign * computeQuotaWork(task)
 		owner.countQuotaHolder(task, sign)
 	}
+	owner.countSuspendedOverrun(task, sign)
 	if len(task.Reservation) > 0 {
 		watts := sign * toWatts(task.Spec.Power)
 		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * computeExpectedEnd(task)})

@@ -1,9 +1,11 @@
 package quota
 
 import (
+	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -82,4 +84,23 @@ func TestQuotaOfAnOverrunGoesToItsClaimantAndNotToAStoppedJob(t *testing.T) {
 	c.expectTask(0, "job", "waiting 2")
 	c.expectTask(1, "job", "waiting 2")
 	c.expectTask(2, "job", "running 1")
+}
+
+func TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard(t *testing.T) {
+	c := newTestCluster(t, 2, 1000)
+	c.submitTask(0, "job", 800, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension, allowOverrun, func(spec *ledgerpb.Spec) { spec.ForbidSuspension = false })
+	c.advanceTime(10 * second)
+	c.expectTask(0, "job", "running 1")
+	filler := &ledgerpb.Spec{Power: 1500 * watt, MinPower: 1500 * watt, Duration: 600 * second, MaxDuration: 600 * second, Deadline: c.now + 601*second,
+		Priority: umbrav1.Priority_PRIORITY_STANDARD, MaxAttempts: 1, Platforms: []string{"p0"}}
+	c.executeCommand(1, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{Tenant: "other", RequestId: "filler", Spec: filler}}})
+	c.submitTask(1, "waiter", 800, umbrav1.Priority_PRIORITY_STANDARD)
+
+	c.advanceTime(60 * second)
+
+	var violation error
+	if state := c.describeTask(0, "job"); state != "running 1" {
+		violation = fmt.Errorf("the job is %q, expected it to run until the window of the waiter is near", state)
+	}
+	require.ExpectedFailure(t, "distant-window-takes-quota-of-overrun", violation)
 }

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestOverrunIsNotIdleForABatchTaskThatDoesNotStart(t *testing.T) {
+	s := newTestShard(t, 3, 1).enableStops()
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 2*second, 2*hour, mayOverrun, asBatch, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("waiter", 800, 5*second, hour, asBatch, withMemory(cellMemory), onPlatform("p0"))
+
+	idleSeconds := 0
+	for range 40 {
+		if s.advanceEndless("job", second); s.sumPower("job") == 0 && !ledger.IsStarted(s.tasks["waiter"]) {
+			idleSeconds++
+		}
+	}
+
+	expectEqual(t, "seconds in which neither task ran", idleSeconds, 0)
+	s.advanceEndless("job", hour)
+	s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
+	for name, suspendJob := range map[string]func(*testShard){
+		"extension ends": func(*testShard) {},
+		"backlog":        func(s *testShard) { s.submit("other/queued", 1500, hour, hour+5*minute, onPlatform("p1")) },
+		"quota taken":    func(s *testShard) { s.submit("short", 800, 2*second, hour, onPlatform("p2")) },
+	} {
+		for _, deadline := range []int64{10*minute + 6*second, hour} {
+			t.Run(fmt.Sprint(name, "/deadline=", deadline), func(t *testing.T) {
+				s := newShardWithOverrun(t, 10*second)
+				s.submit("other/filler", 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform("p1"))
+				s.submit("waiter", 800, 2*second, deadline, onPlatform("p1"))
+				suspendJob(s)
+
+				s.advanceEndless("job", minute)
+				expectEqual(t, "power of the job", s.sumPower("job"), 800)
+				s.advanceEndless("job", 9*minute+second)
+
+				s.expectStatus("waiter", pb.Status_STATUS_STARTED)
+				if runTime := ledger.EstimateWorkDone(s.tasks["job"], s.now) / (800 * watt); runTime < 10*minute+5*second {
+					t.Errorf("the job has run for %d ms, expected at least 605 s", runTime)
+				}
+			})
+		}
+	}
+}
+
+func TestOverrunWithoutFreeLoadKeepsNoQuotaFromADistantWindow(t *testing.T) {
+	s := newShardWithOverrun(t, 10*second)
+	for _, platform := range []string{"p0", "p1"} {
+		s.submit("other/"+platform, 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform(platform))
+	}
+
+	s.submit("waiter", 800, 2*second, hour, onPlatform("p1"))
+
+	s.expectReservedWindow("waiter", true)
+}
+
+func TestBatchTaskDoesNotOvertakeAWaiterWithADistantWindow(t *testing.T) {
+	s := newShardWithOverrun(t, 10*second)
+	s.submit("other/filler", 1500, 10*minute, 10*minute+second, withoutSuspension, onPlatform("p1"))
+	s.submit("waiter", 800, 2*second, 11*minute, onPlatform("p1"))
+	s.submit("early", 800, hour, 3*hour, asBatch, onPlatform("p2"))
+	s.advanceEndless("job", minute)
+	s.submit("late", 800, hour, 3*hour, asBatch, onPlatform("p2"))
+
+	s.advanceEndless("job", minute)
+	expectEqual(t, "power of the job", s.sumPower("job"), 800)
+	s.advanceEndless("job", 9*minute)
+
+	s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
+}
