@@ -267,6 +267,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Overrunning jobs stopped each other in turn for the power of a cell | [bug-overruns-cycle-for-power](bug-overruns-cycle-for-power.md) |
 | A task with `max_duration` was rejected behind an overrunning job | [bug-lost-overrun-mark-survives-update](bug-lost-overrun-mark-survives-update.md) |
 | A job that lost an overrun ignored a free window on another cell | [bug-marked-job-tries-no-other-cell](bug-marked-job-tries-no-other-cell.md) |
+| A batch task that did not start idled an overrunning job | [bug-batch-waiter-idles-overrun](bug-batch-waiter-idles-overrun.md) |
+| A distant window took the quota of a suspendable overrunning job | [bug-distant-window-takes-quota-at-extension-end](bug-distant-window-takes-quota-at-extension-end.md) |
+| A job that lost an overrun preempted nothing on other cells | [bug-overrun-hides-preemption](bug-overrun-hides-preemption.md) |
+| A job that lost an overrun stopped a job whose overrun began | [bug-lost-overrun-stops-beginning-overrun](bug-lost-overrun-stops-beginning-overrun.md) |
+| An overrunning job restarted every second before its eviction | [bug-overrun-restarts-before-eviction](bug-overrun-restarts-before-eviction.md) |
 | The quota of an overrun went to a stopped job, and not to its claimant | [bug-overrun-claim-feeds-stopped-job](bug-overrun-claim-feeds-stopped-job.md) |
 | Any waiting task paused an overrunning job for the rest of its move | [bug-waiter-stalls-moving-overrun](bug-waiter-stalls-moving-overrun.md) |
 | A suspended overrunning job never regained its quota | [bug-suspended-overrun-lacks-share](bug-suspended-overrun-lacks-share.md) |

@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](bug-overruns-cycle-for-power.md) vetoed the best placement, and tried no other.
 
-**Fix.** After a veto, `nominateOtherCell` searches the free load of other cells. It [preempts nothing](open-issues-overruns.md).
+**Fix.** After a veto, `nominateOtherCell` searches the free load of other cells. Preemption needed [another fix](bug-overrun-hides-preemption.md).
 
 **Cost.** Up to `preemptionProbeCount` more searches for each veto.
 

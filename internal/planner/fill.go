@@ -240,6 +240,9 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if _, isBlocked := p.checkHost(old, cell); isBlocked {
 		return false
 	}
+	if old.HasLostOverrun && p.mayStopOverrun(now, old.Id, &nomination{cell: cell, profile: profile}) {
+		return false
+	}
 	task := lifecycle.CopyTask(old)
 	cause := p.findBlockingCause(now, old, cell, isAsRequested(now, old, profile))
 	p.assignProfile(now, task, cell, profile)

@@ -73,6 +73,10 @@ func (p *Planner) findSaveTime(now int64, task *ledgerpb.Task) int64 {
 	if now < fenceTime && fenceTime != Never && canSaveOnRequest(now, task) {
 		saveTime = min(saveTime, fenceTime-p.estimateSaveTime(task))
 	}
+	if ledger.IsOverrunning(task) && !lifecycle.HasLostReservation(task) {
+		// The eviction may be one for which an earlier instance has saved.
+		return max(saveTime, computeEarliestOverrunSave(task))
+	}
 	return saveTime
 }
 

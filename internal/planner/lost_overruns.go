@@ -26,7 +26,7 @@ func (p *Planner) markLostOverruns(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// nominateOtherCell proposes free load outside excludedCell for which mayStopOverrun is false. The nomination has no cell if it finds none.
+// nominateOtherCell proposes a placement outside excludedCell for which mayStopOverrun is false. The nomination has no cell if it finds none.
 func (p *Planner) nominateOtherCell(now int64, task *ledgerpb.Task, excludedCell *cellEntry) nomination {
 	excludedNames := []string{excludedCell.name}
 	for range preemptionProbeCount {
@@ -41,6 +41,30 @@ func (p *Planner) nominateOtherCell(now int64, task *ledgerpb.Task, excludedCell
 		}
 		excludedNames = append(excludedNames, search.best.name)
 	}
+	// A victim reclaims its load from the next overrun, so the job preempts only when it would otherwise expire.
+	if !isLastWindow(task, now) {
+		return nomination{}
+	}
+	return p.nominateOtherPreemption(now, task, excludedNames)
+}
+
+// nominateOtherPreemption is nominateOtherCell for load that other tasks hold outside excludedNames.
+// Only a critical task evicts, since the overrun that it spares would otherwise displace its victim.
+func (p *Planner) nominateOtherPreemption(now int64, task *ledgerpb.Task, excludedNames []string) nomination {
+	rank := p.classifyTask(task, p.getTenant(task.Tenant))
+	for range preemptionProbeCount {
+		plan := p.findPreemptionPlan(now, task, now, rank, preemptByDelay, excludedNames...)
+		if plan == nil && rank == classCritical {
+			plan = p.findPreemptionPlan(now, task, now, rank, preemptByEviction, excludedNames...)
+		}
+		if plan == nil {
+			break
+		}
+		if nominee := plan.nominateIncoming(task); !p.mayStopOverrun(now, task.Id, &nominee) {
+			return nominee
+		}
+		excludedNames = append(excludedNames, plan.cell.name)
+	}
 	return nomination{}
 }
 
@@ -54,15 +78,20 @@ func (p *Planner) mayStopOverrun(now int64, taskID uint64, nominee *nomination) 
 		return true
 	}
 	start := nominee.profile[0].Start
-	if lifecycle.IsImmediate(now, start) {
-		return false
-	}
 	p.committer.AddCost(1 + int64(nominee.cell.TaskCount()/4))
 	for task := range nominee.cell.Tasks() {
+		if lifecycle.IsImmediate(now, start) && !mayRequestExtension(task) {
+			continue
+		}
 		isDisplaced := slices.ContainsFunc(nominee.victims, func(victim *ledgerpb.Task) bool { return victim.Id == task.Id })
 		if task.Spec.MayOverrun && task.Spec.ForbidSuspension && !isDisplaced && lifecycle.GetReservationEnd(task) <= start && task.Id != taskID {
 			return true
 		}
 	}
 	return false
+}
+
+// mayRequestExtension reports whether the task's job runs, and is neither stopping nor leaving its cell.
+func mayRequestExtension(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) && holdsReservation(task) && !task.HasJobEnded && task.PendingStop == nil && task.Move == nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -133,4 +134,56 @@ func TestJobThatLostItsOverrunReservesAWindowOnAnotherCell(t *testing.T) {
 
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
 	s.expectFirstInstanceRunning("batch")
+}
+
+func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.submit("filler", 1000, 10*minute, hour, asBatch, onPlatform("p1"))
+	s.loseOverrun()
+
+	s.advanceEndless("batch", 2*minute)
+
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+	s.expectFirstInstanceRunning("batch")
+	s.expectFirstInstanceRunning("filler")
+}
+
+func TestJobThatLostItsOverrunEvictsOnlyIfCritical(t *testing.T) {
+	for priority, status := range map[umbrav1.Priority]pb.Status{
+		umbrav1.Priority_PRIORITY_STANDARD: pb.Status_STATUS_REJECTED,
+		umbrav1.Priority_PRIORITY_CRITICAL: pb.Status_STATUS_SUCCEEDED,
+	} {
+		t.Run(priority.String(), func(t *testing.T) {
+			s := newTestShard(t, 2, 1)
+			s.submit("filler", 1000, 10*minute, 10*minute+second, asBatch, onPlatform("p1"))
+			s.loseOverrun()
+			s.execute(newUpdateCommand("job", &pb.Amendment{Priority: priority}))
+
+			s.advanceEndless("batch", 2*minute)
+
+			s.expectStatus("job", status)
+			s.expectFirstInstanceRunning("batch")
+		})
+	}
+}
+
+func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {
+	for _, firstReportDelay := range []int64{0, 2500} {
+		t.Run(fmt.Sprint("first_report_delay=", firstReportDelay), func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension)
+			s.advanceEndless("job", 5*second)
+			s.submit("batch", 1000, 2*second, hour, asBatch, mayOverrun, withoutSuspension)
+			expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, true)
+
+			s.advance(firstReportDelay)
+			s.advanceEndless("batch", 5*second)
+
+			s.expectFirstInstanceRunning("batch")
+			expectEqual(t, "epoch of the job", s.tasks["job"].Epoch, 2)
+			s.cancel("batch")
+			s.advance(100)
+			s.expectStatus("job", pb.Status_STATUS_STARTED)
+		})
+	}
 }

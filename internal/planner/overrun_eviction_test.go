@@ -89,3 +89,24 @@ func TestBookingEvictsOnlyOverrunningJobsWhoseMemoryItNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrunThatSavedEarlyForAnEvictionRunsBeforeItSavesAgain(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 3*second, hour, mayOverrun, withGracePeriod(20*second), asBatch, withMemory(cellMemory), onPlatform("p0"))
+	start := s.now + minute
+	s.submit("booking", 100, minute, 2*minute+1500, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+
+	saveCount := 0
+	for s.now < start {
+		s.advanceEndless("job", 200)
+		if job := s.tasks["job"]; job.Move != nil {
+			s.handOff("job", ledger.EstimateWorkDone(job, s.now)/job.Spec.Power)
+			saveCount++
+		}
+	}
+
+	s.expectStatus("booking", pb.Status_STATUS_STARTED)
+	if savedTime := s.tasks["job"].WorkDone / (100 * watt); saveCount > 6 || savedTime < 58*second {
+		t.Errorf("the job has saved %d ms of work in %d saves, expected at least 58 s in at most 6", savedTime, saveCount)
+	}
+}

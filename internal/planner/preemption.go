@@ -26,9 +26,9 @@ const (
 )
 
 // findPreemptionPlan returns a plan that preempts others for the task on another cell than
-// that of its instance, or nil. It takes the first plan that costs no task its profile, and
+// that of its instance and excludedCells, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
-func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) *cellPlan {
+func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel, excludedCells ...string) *cellPlan {
 	limiter := p.fleet.findSearchLimiter(task, rank)
 	if limiter != nil && limiter.isExhausted(now) {
 		return nil
@@ -44,7 +44,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 	}
 	p.fleet.sampleCells(now, task, sampleCount, false, func(cell *cellEntry) bool {
 		fall := cell.trend.predictRamp(now, rampLookahead)
-		if cell.name == task.Cell && ledger.IsStarted(task) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
+		if cell.name == task.Cell && ledger.IsStarted(task) || slices.Contains(excludedCells, cell.name) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
 			return false
 		}
 		if isScreened && fall != (timeline.Load{}) {
