@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -24,6 +25,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 const testTenant = "korin-survey"
@@ -70,6 +72,12 @@ func startTestCluster(t *testing.T, serverCount int, options provision.Options) 
 	c.connect()
 	for shard := range int(c.nodes["s0"].server.loadView().ShardCount) {
 		c.waitForLeader(shard)
+		for name, node := range c.nodes {
+			// Unlike a client, a test that calls a server's router does not retry.
+			require.WaitUntil(t, name+" reaches the shard's leader", func() bool {
+				return getError(node.server.shards.Query(t.Context(), uint32(shard), &shardpb.Query{})) == nil
+			})
+		}
 	}
 	c.waitUntilReady()
 	return c
@@ -81,9 +89,13 @@ func (c *testCluster) connect() {
 	c.operator, c.tenant = operator, operator.WithToken(require.Value(c.secrets.IssueToken(auth.RoleTenant, testTenant)))
 }
 
+// listenOnRandomHost listens on a loopback address that no other listener or outgoing connection uses, so the port stays free after Close.
+func listenOnRandomHost() net.Listener {
+	return require.Value(net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), rand.IntN(256))))
+}
+
 func (c *testCluster) addNode(name string) *testNode {
-	// Outgoing connections use 127.0.0.1, so none takes this port while the node is stopped.
-	listener := require.Value(net.Listen("tcp", "127.0.0.77:0"))
+	listener := listenOnRandomHost()
 	injector, reserved := fault.NewInjector(), listener
 	listen := func(network, address string) (net.Listener, error) {
 		if reserved == nil {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,7 +69,7 @@ func (i installation) startProcess(format string, arguments ...any) (stop func()
 }
 
 func reserveAddress() string {
-	listener := require.Value(net.Listen("tcp", "127.0.0.78:0"))
+	listener := listenOnRandomHost()
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -87,7 +87,7 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	i.runCommand("", "cluster init --output umbra --certificate-lifetime 20s a=%s", firstAddress)
 	stopFirst := start("server", "a", "")
 	hardwareAddress, secondAddress := reserveAddress(), reserveAddress()
-	join("sensor", "hardware sensor --host 127.0.0.78")
+	join("sensor", "hardware sensor --host "+netip.MustParseAddrPort(hardwareAddress).Addr().String())
 	start("simulator", "sensor", fmt.Sprintf("--platforms 1 --cells-per-platform 1 --listen %s --backplane-listen %s", hardwareAddress, reserveAddress()))
 	join("p0-c0", "agent p0-c0")
 	start("agent", "p0-c0", "--hardware "+hardwareAddress)
