@@ -209,6 +209,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A sensor gap stopped a job with a stop signal for the rest of its move | [bug-hold-outlasts-sensor-gap](bug-hold-outlasts-sensor-gap.md) |
 | A drain moved a job without its stop signal, or too late for its deadline | [bug-move-skips-stop-signal](bug-move-skips-stop-signal.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
+| A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
+| A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |

@@ -48,10 +48,10 @@ The choice there is between a fraction of a watt and the state on the cell.
 - Returning to an earlier state discards an acknowledged checkpoint, and perhaps committed outputs.
 - Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile.
 
-## Two stalls of a move
+## A cut stalls a move
 
-Both were found by an independent test of moves, beside [the short cut](bug-short-cut-stalls-moving-job.md). No fix was tried for either.
+`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). No code was tried for the rest.
 
-`cut-stalls-move`. Only an evacuated job that can save at any time is covered again on its source. A job that saves on its signal should regain power while its grace period lasts, but the planner does not know when that has ended.
-
-`move-outlasts-deadline`. An accepted task has no deadline timer while it moves, and `RenewMove` ignores the deadline. Aborting the move at the deadline would let the job's own cell end it. It would also drop the state that a requeue resumes from, if that cell is failing.
+- After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
+- A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
+- A move without a target ends in a fence, whatever the limit does.

@@ -282,6 +282,11 @@ func describeShortfall(cell *Cell, time int64, shortfall timeline.Shortfall) err
 		cell.Name, time, shortfall.Resource, shortfall.Requested, shortfall.Available, ErrOvercommitted)
 }
 
+// RequiresStaging reports whether task has a move that begins only once its target has staged the inputs.
+func RequiresStaging(task *ledgerpb.Task) bool {
+	return task.Move.GetTarget() != "" && !task.Move.SkipsStaging && task.Spec.Exec != nil && len(task.Spec.Inputs) > 0
+}
+
 // SumInputBytes returns the size of the job's inputs.
 func SumInputBytes(spec *ledgerpb.Spec) int64 {
 	var byteCount int64

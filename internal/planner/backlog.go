@@ -142,6 +142,8 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
 			p.setRetry(w, changeTime)
 		}
+	case mayAbortRebalancing(task):
+		p.setRetry(w, max(now, w.deadlineTimer.getKey()-rebalancingAbortLead))
 	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1 && !mayAwaitQuotaSaves(w, task):
 		p.scheduleRetry(now, w, task)
@@ -413,6 +415,9 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
 	case old.PendingStop != nil:
 		p.retryStoppedTask(now, w, old)
+	case mayAbortRebalancing(old):
+		p.setRetry(w, now+minRetryDelay)
+		p.abortLateRebalancing(now, old)
 	case ledger.IsStarted(old):
 		p.scheduleRetry(now, w, old)
 		p.retryStartedTask(now, old)

@@ -5,47 +5,18 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
-func TestSignalledJobContinuesAfterAShortCutDuringItsMove(t *testing.T) {
+func TestSignalledJobContinuesAfterACutThatOutlastsItsGracePeriod(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.submit("a", 1500, 10*minute, hour, asProgram, withGracePeriod(minute), onCell("p0-c0"))
-	s.drain("p0-c0")
-	s.publish("p0-c0", 100)
-	s.advance(second)
+	s.cutDuringSignalledMove(2*second, 3*second)
 
-	s.publish("p0-c0", 2000)
-	s.advance(3 * second)
-
-	expectEqual(t, "has a move", s.tasks["a"].Move != nil, true)
 	var violation error
 	if power := s.sumPower("a"); power != 1500 {
-		violation = fmt.Errorf("power=%d W in the grace period, expected 1500 W", power)
+		violation = fmt.Errorf("power=%d W after the cut, expected 1500 W", power)
 	}
 	require.ExpectedFailure(t, "cut-stalls-move", violation)
-}
-
-func TestTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.hasManualExits = true
-	s.submit("a", 1500, 12*second, 25*second, asCrashSafeProgram, onCell("p0-c0"))
-	s.drain("p0-c0")
-	task := s.tasks["a"]
-	progress := &pb.MoveProgressReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}, MoveAttempt: task.Move.Attempt}
-
-	// The job is paused for the last delta, so it reports no work.
-	for s.now < task.Spec.Deadline+minute && s.state.Task(task.Id) != nil {
-		s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_MoveProgress{MoveProgress: progress}}}})
-		s.advance(second)
-	}
-
-	var violation error
-	if live := s.state.Task(task.Id); live != nil {
-		violation = fmt.Errorf("outcome=%v a minute after the deadline, expected a final one", live.Decision.Outcome)
-	}
-	require.ExpectedFailure(t, "move-outlasts-deadline", violation)
 }
 
 func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {

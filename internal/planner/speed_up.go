@@ -103,7 +103,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 
 // speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
-	if old.Move != nil && (isCovered || !mayResumeDuringMove(old)) || lifecycle.ComputeRemainingWork(now, old) == 0 {
+	if old.Move != nil && (isCovered || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
@@ -131,19 +131,36 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 // resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it.
 func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 	for _, entry := range slices.Clone(cell.slowed) {
-		if entry.isCovered || entry.isOverrunning {
+		if entry.isCovered {
 			continue
 		}
-		if task := p.state.Task(entry.id); task.Move != nil {
-			p.speedUpTask(now, cell, task, false)
+		switch old := p.state.Task(entry.id); {
+		case old.Move == nil:
+		case !entry.isOverrunning:
+			p.speedUpTask(now, cell, old, false)
+		case !ledger.IsAccepting(old.Decision.Outcome) && mayResumeDuringMove(now, old):
+			task := lifecycle.CopyTask(old)
+			if _, found := p.continueTask(now, task, preemptNone); found {
+				_ = p.committer.CommitTasks(now, task)
+			}
 		}
 	}
 }
 
-// mayResumeDuringMove reports whether a moving task that has lost its reservation may get another on its source. An evacuation's
-// target was chosen for a job that runs during the transfer. A job that saves on its stop signal could not save further work.
-func mayResumeDuringMove(task *ledgerpb.Task) bool {
-	return task.Move.Target != "" && task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED && !ledger.SavesOnStopSignal(task)
+// mayResumeDuringMove reports whether a moving task that has lost its reservation may get another on its source. A job that saves
+// on its stop signal needs power for its grace period, and could not save later work. For any other job, only an evacuation's
+// target was chosen for a run during the transfer.
+func mayResumeDuringMove(now int64, task *ledgerpb.Task) bool {
+	move := task.Move
+	if move.Target == "" {
+		return false
+	}
+	if !ledger.SavesOnStopSignal(task) {
+		return move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	}
+	// The signal follows the staging, whose end the ledger does not record.
+	mayBeInGrace := now < move.StartedAt+task.Spec.StopGracePeriod || ledger.RequiresStaging(task)
+	return mayBeInGrace && now < move.GraceDeadline && !wasDeferredBeforeMove(task)
 }
 
 // mayBeFaster reports whether free load could still help one of the tasks.

@@ -17,11 +17,11 @@ func (j *job) hasFinalRequest() bool {
 }
 
 // followGracePeriod signals a job whose move is pending, and holds the move until
-// the job has responded. A job without power cannot respond, so nothing waits for it.
+// the job has responded. A job without power cannot respond, so nothing waits for it until its power returns.
 // The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
-	if m == nil || m.hasBegun() || spec.StopSignal == "" {
+	if m == nil || spec.StopSignal == "" {
 		return
 	}
 	deadline := int64(Never)
@@ -29,6 +29,16 @@ func (c *Cell) followGracePeriod(j *job) {
 		deadline = j.task.Move.GraceDeadline - c.clockOffset
 	}
 	hasPower := j.granted.power > 0
+	if j.isPrecopyAheadOfSave() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
+		j.wakeBy(c.now + gracePollInterval)
+		if hasPower {
+			c.dropCommit(j)
+			m.state, m.roundCount = moveInGrace, 0
+		}
+	}
+	if m.hasBegun() {
+		return
+	}
 	if j.grace == nil && hasPower && c.now < deadline && (!j.awaitsStaging() || c.isDue(j, min(deadline, c.predictSuspension(j))-spec.StopGracePeriod)) {
 		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, requestID: j.lastRequestID}
 		c.effects.SendStopSignal(j.id)
@@ -41,7 +51,13 @@ func (c *Cell) followGracePeriod(j *job) {
 	}
 }
 
-// gracePollInterval bounds how long a move waits for a job that has lost its power.
+// isPrecopyAheadOfSave reports whether the job's pre-copy lacks its response to the stop signal, because the job had lost its power.
+func (j *job) isPrecopyAheadOfSave() bool {
+	return j.move.state == movePrecopying && j.move.beganWithoutPower && j.grace != nil && ledger.SavesOnStopSignal(j.task) &&
+		j.commit.requestID <= j.grace.requestID
+}
+
+// gracePollInterval bounds the delay until a move in its grace period follows the loss or the return of its job's power.
 const gracePollInterval = 100
 
 // isHeldForMove reports whether the job's move has begun without its stop signal, because it had no power. The job could not save

@@ -62,6 +62,28 @@ func TestRequestEndsTheGracePeriodAndOnlyAnAbortAnswersIt(t *testing.T) {
 	h.capture(core.PurposeRequested)
 }
 
+func TestGracePeriodContinuesWhenPowerReturnsDuringThePrecopy(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(*pb.Task) {})
+	reservation := task.Reservation
+	task.Reservation = nil
+	h.put(task)
+	h.elapse(second)
+	h.capture(core.PurposePrecopy)
+
+	task.Reservation = reservation
+	h.put(task)
+	h.elapse(second)
+	h.replicate("a", "b")
+
+	h.expectNoOperation(core.OperationCapture)
+	h.expectPower(task.Spec.Power)
+	h.cell.RequestCheckpoint(task.Id, task.Epoch)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposePrecopy)
+	h.expectSignalCount(1)
+}
+
 func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
 	h := newHarness(t)
 	h.startSignalledMove(func(task *pb.Task) { task.Reservation = nil })

@@ -238,7 +238,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 		if newest := c.findObject(j.id).findNewestVersion(); ledger.CompareVersions(newest, j.prepared) > 0 {
 			j.prepared, j.directoryOwner = newest, j.task
 			c.startJobOperation(j, &Operation{Kind: OperationPrepare, Content: newest})
-		} else if j.prepared == nil && requiresStaging(j.task) && j.task.Move.Target == c.config.Name {
+		} else if j.prepared == nil && ledger.RequiresStaging(j.task) && j.task.Move.Target == c.config.Name {
 			j.prepared, j.directoryOwner = &ledgerpb.Content{}, j.task
 			c.startJobOperation(j, &Operation{Kind: OperationPrepare})
 		}

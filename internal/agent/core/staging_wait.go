@@ -15,12 +15,9 @@ type stagingWait struct {
 	retryAt    int64
 }
 
-// requiresStaging reports whether task has a move that begins only once its target has staged the inputs.
-func requiresStaging(task *ledgerpb.Task) bool {
-	return task.Move.GetTarget() != "" && !task.Move.SkipsStaging && task.Spec.Exec != nil && len(task.Spec.Inputs) > 0
+func (j *job) awaitsStaging() bool {
+	return !j.move.staging.isComplete && ledger.RequiresStaging(j.task)
 }
-
-func (j *job) awaitsStaging() bool { return !j.move.staging.isComplete && requiresStaging(j.task) }
 
 // followStaging starts or cancels the wait of the job's move.
 func (c *Cell) followStaging(j *job) {

@@ -1,6 +1,9 @@
 package core
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 // unpackingRequest asks the planner for the storage in which a starting instance unpacks its inputs.
 type unpackingRequest struct {
@@ -70,7 +73,7 @@ const (
 func (c *Cell) AdmitArrivalUnpacking(taskID uint64) UnpackingAdmission {
 	j, o := c.findJob(taskID), c.findObject(taskID)
 	switch {
-	case !c.IsPreparing(taskID) || !requiresStaging(j.task):
+	case !c.IsPreparing(taskID) || !ledger.RequiresStaging(j.task):
 		return UnpackingRefused
 	case o != nil && (o.pushCount > 0 || o.operation != nil && o.operation.Kind == OperationFetch):
 		return UnpackingDelayed

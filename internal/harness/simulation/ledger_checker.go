@@ -232,6 +232,9 @@ func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {
 	if !isRepeated && task.Status == ledgerpb.Status_STATUS_PENDING && l.time > task.Spec.Deadline {
 		l.cluster.Failf("P4: %v was deferred %d ms after its deadline", taskSummary{task}, l.time-task.Spec.Deadline)
 	}
+	if move := task.Move; move != nil && old.GetMove() == nil && move.StartedAt >= task.Spec.Deadline {
+		l.cluster.Failf("%v began a move %d ms after its deadline", taskSummary{task}, move.StartedAt-task.Spec.Deadline)
+	}
 	isWithinBudget := decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET
 	if decision.GetResource() != 0 && isWithinBudget == (decision.Available < decision.Requested) {
 		l.cluster.Failf("P1: the quantities of task %d contradict its reason: {%v}", task.Id, decision)

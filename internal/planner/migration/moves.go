@@ -34,7 +34,8 @@ const maxMovesPerTick = 128
 // activeMove is what abortStalledMoves compares, so that it need not read the task.
 type activeMove struct {
 	*ledgerpb.Move
-	source string
+	source   string
+	deadline int64
 }
 
 // observeMove observes the replacement of old by task, of which at least one has a move. Either may be nil.
@@ -55,7 +56,7 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 		}
 	}
 	if move := task.GetMove(); move != nil {
-		m.moves.Set(task.Id, activeMove{move, task.Cell})
+		m.moves.Set(task.Id, activeMove{move, task.Cell, task.Spec.Deadline})
 		if len(move.Chain) > 0 {
 			platform := m.replicas.FindPlatformOf(task.Cell).Name
 			ids := m.copyingTaskIDs[platform]
@@ -69,6 +70,9 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 // move only saves the task's state. displaced holds the next revisions of the tasks
 // that it preempts on target, which commit only with the move. It reports whether the move has begun.
 func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, reason umbrav1.ReasonCode, displaced ...*ledgerpb.Task) bool {
+	if now >= old.Spec.Deadline {
+		return false
+	}
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
 	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
@@ -297,7 +301,8 @@ func (m *Manager) RenewMove(now int64, cellName string, report *ledgerpb.MovePro
 }
 
 // abortStalledMoves continues the pass over the moves. It resumes the source
-// of each that has timed out, or that has lost a participant.
+// of each that has timed out, or that has lost a participant. No target can run a job after
+// its deadline, so a move ends then too, and the task ends as one that never moved.
 func (m *Manager) abortStalledMoves(now int64) {
 	if m.nextMoveID == 0 {
 		if !m.isMovePassDue {
@@ -312,7 +317,7 @@ func (m *Manager) abortStalledMoves(now int64) {
 		checkedCount++
 		if checkedCount > maxMovesPerTick {
 			m.nextMoveID = id
-		} else if move.ExpiresAt <= now || m.hasLostParticipant(id, move) {
+		} else if min(move.ExpiresAt, move.deadline) <= now || m.hasLostParticipant(id, move) {
 			stalledIDs = append(stalledIDs, id)
 		}
 		return m.nextMoveID == 0
