@@ -208,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
 | A sensor gap stopped a job with a stop signal for the rest of its move | [bug-hold-outlasts-sensor-gap](bug-hold-outlasts-sensor-gap.md) |
 | A drain moved a job without its stop signal, or too late for its deadline | [bug-move-skips-stop-signal](bug-move-skips-stop-signal.md) |
+| A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |

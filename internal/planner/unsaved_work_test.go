@@ -282,6 +282,18 @@ func TestDrainLeavesAJobWhoseDeadlineAllowsNoSignalledMove(t *testing.T) {
 	}
 }
 
+func TestMaintenanceLeavesAJobWithoutSlackWhoseDeadlinePrecedesIt(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 16*second, 70*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+	s.advance(11 * second)
+
+	s.scheduleMaintenance("p0-c0", 105*second, minute)
+
+	expectEqual(t, "is draining", s.state.Cell("p0-c0").Record.Draining, true)
+	s.advance(10 * second)
+	s.expectSuccessInPlace("a")
+}
+
 func TestMaintenanceGivesAnOverrunningJobItsGracePeriod(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("a", 1500, 4*second, 36*second, mayOverrun, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))

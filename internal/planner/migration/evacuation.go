@@ -36,7 +36,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case task.HasJobEnded, task.PendingStop != nil, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
-		case !isFailing && !cell.Record.DrainsForMaintenance && m.mustFinishInPlace(now, task):
+		case !isFailing && m.mustFinishInPlace(now, cell.Record, task):
 		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}
@@ -83,12 +83,17 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 
 // mustFinishInPlace reports whether the task's reservation finishes it, and its deadline leaves a move too little time for its stop signal.
 // The signal cannot be undone, and the job then waits for the whole transfer.
-func (m *Manager) mustFinishInPlace(now int64, task *ledgerpb.Task) bool {
+// A job leaves regardless if a maintenance of cell could stop its overrun or the transfer of its result.
+func (m *Manager) mustFinishInPlace(now int64, cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
 	gracePeriod := lifecycle.GetGracePeriod(now, task)
 	if gracePeriod == 0 || lifecycle.ComputeUncoveredWork(task) > 0 {
 		return false
 	}
 	transferTime := signalledTransferFactor * m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
+	latestEnd := max(task.Spec.Deadline, lifecycle.GetReservationEnd(task)+transferTime)
+	if windows := cell.MaintenanceWindows; cell.DrainsForMaintenance && len(windows) > 0 && latestEnd > windows[0].Start {
+		return false
+	}
 	return now+min(gracePeriod, handoffMargin)+transferTime > lifecycle.ComputeLatestHandoff(now, task)
 }
 
