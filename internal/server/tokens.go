@@ -222,28 +222,53 @@ const (
 	// expiredTokenRetention is how long an expired token stays listed. Each is a record in the memory of shard 0's replicas.
 	expiredTokenRetention = 30 * 24 * time.Hour
 	tokenSweepInterval    = time.Hour
+	// joinSweepKey has the time of its own revision. That dates the records of join tokens, which have only a revision.
+	joinSweepKey = "join-sweep"
 )
 
 func (s *Server) sweepTokens(ctx context.Context) {
 	if !s.leadsFirstShard() {
 		return
 	}
-	if err := s.deleteExpiredTokens(ctx, s.readLedgerTime().Add(-expiredTokenRetention)); err != nil {
+	now := s.readLedgerTime()
+	if err := cmp.Or(s.deleteExpiredTokens(ctx, now.Add(-expiredTokenRetention)), s.deleteExpiredJoinTokens(ctx, now)); err != nil {
 		s.logger.Info("deletion of expired tokens postponed", "error", err)
 	}
 }
 
 // deleteExpiredTokens deletes the records of the tokens that expired before limitTime.
 func (s *Server) deleteExpiredTokens(ctx context.Context, limitTime time.Time) error {
+	return s.deleteTokenRecords(ctx, tokenKeyPrefix, func(setting *ledgerpb.Setting) bool {
+		info := &umbrav1.TokenInfo{}
+		return proto.Unmarshal(setting.Value, info) == nil && info.ExpiresAt != nil && info.ExpiresAt.AsTime().Before(limitTime)
+	})
+}
+
+// deleteExpiredJoinTokens deletes the records that precede joinSweepKey, once their tokens have been expired for expiredTokenRetention.
+func (s *Server) deleteExpiredJoinTokens(ctx context.Context, now time.Time) error {
+	marker, err := s.shards.ReadSetting(ctx, 0, joinSweepKey)
+	var markerTime time.Time
+	_ = markerTime.UnmarshalText(marker.Value) // A missing marker has the zero time, and no record precedes it.
+	if err != nil || now.Sub(markerTime) < maxJoinLifetime+expiredTokenRetention {
+		return err
+	}
+	if err := s.deleteTokenRecords(ctx, joinKeyPrefix, func(setting *ledgerpb.Setting) bool { return setting.Revision < marker.Revision }); err != nil {
+		return err
+	}
+	_, err = s.shards.PutSettings(ctx, 0, nil, &ledgerpb.Setting{Key: joinSweepKey, Value: now.UTC().AppendFormat(nil, time.RFC3339), Revision: marker.Revision})
+	return err
+}
+
+// deleteTokenRecords deletes the settings for which isExpired holds, among those whose keys are keyPrefix and a token's ID.
+func (s *Server) deleteTokenRecords(ctx context.Context, keyPrefix string, isExpired func(*ledgerpb.Setting) bool) error {
 	for _, firstCharacter := range tokenIDAlphabet {
-		settings, err := s.shards.ListSettings(ctx, tokenKeyPrefix+string(firstCharacter))
+		settings, err := s.shards.ListSettings(ctx, keyPrefix+string(firstCharacter))
 		if err != nil {
 			return err
 		}
 		var deletions []*ledgerpb.Setting
 		for _, setting := range settings {
-			info := &umbrav1.TokenInfo{}
-			if proto.Unmarshal(setting.Value, info) == nil && info.ExpiresAt != nil && info.ExpiresAt.AsTime().Before(limitTime) {
+			if isExpired(setting) {
 				deletions = append(deletions, &ledgerpb.Setting{Key: setting.Key, Revision: setting.Revision})
 			}
 		}
