@@ -128,6 +128,7 @@ func (r *Router) submitGroup(ctx context.Context, members []*Entry) {
 
 // checkNewGroup refuses each member of a group without a pointer whose dependency is neither a valid member nor a task of the group.
 // The owner would do so only after pointers have tied the group and the member to it. In order, a member follows its dependencies.
+// If a dependency is a task of the group, it commits the group's pointer to that task's shard.
 func (r *Router) checkNewGroup(ctx context.Context, members []*Entry, order []int) error {
 	group := groupName{members[0].Command.Tenant, members[0].Command.Spec.Pipeline.Group}
 	if r.groups.get(group) != nil {
@@ -148,8 +149,12 @@ func (r *Router) checkNewGroup(ctx context.Context, members []*Entry, order []in
 			}
 			// A restore may have lost the pointer of a group that has tasks.
 			key := &ledgerpb.TaskKey{Tenant: group.tenant, RequestId: requestID}
-			result, _, err := r.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
-			if status.Code(err) != codes.NotFound && (err != nil || result.Tasks[0].Spec.Pipeline.GetGroup() == group.name) {
+			result, owner, err := r.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+			if err != nil && status.Code(err) != codes.NotFound {
+				return err
+			}
+			if err == nil && result.Tasks[0].Spec.Pipeline.GetGroup() == group.name {
+				_, err := r.extendPointer(ctx, MakeGroupKey(group.tenant, group.name), max(result.Tasks[0].Spec.Deadline, entry.Command.Spec.Deadline), &owner)
 				return err
 			}
 			entry.Err = shardclient.ConvertRefusal(ledger.RefuseUnknownDependency(requestID, group.name))
