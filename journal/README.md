@@ -135,6 +135,7 @@ These describe the commits that they name.
 | Known issues of jobs and telemetry that stay open | [open-issues-jobs](open-issues-jobs.md) |
 | Known issues of overruns that stay open | [open-issues-overruns](open-issues-overruns.md) |
 | Known issues of finite bandwidth, time and foresight | [open-issues-capacity](open-issues-capacity.md) |
+| Findings of large runs that had no explanation | [unexplained-findings](unexplained-findings.md) |
 | Weakened and contradicting promises about checkpoints and moves | [promises-moves](promises-moves.md) |
 | Leads about checkpoints and moves | [leads-moves](leads-moves.md) |
 | Promises about moves of programs and their power | [promises-engine](promises-engine.md) |
@@ -312,6 +313,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `umbra` did not run in an image without glibc | [bug-job-command-in-images](bug-job-command-in-images.md) |
 | A job did not run until its scheduled eviction | [bug-job-idle-before-eviction](bug-job-idle-before-eviction.md) |
 | A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
+| The records of join tokens were never deleted | [bug-join-token-records-stay](bug-join-token-records-stay.md) |
 | No watch could pass a commit of over 64 MiB | [bug-large-commit-blocks-watch](bug-large-commit-blocks-watch.md) |
 | Each update copied a large spec on every server | [bug-updates-copy-large-spec](bug-updates-copy-large-spec.md) |
 | Large specs kept a schedule from its agent, and blocked a drain | [bug-large-specs-wedge-cell](bug-large-specs-wedge-cell.md) |
@@ -419,6 +421,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore revived an old limit | [bug-restore-old-limit](bug-restore-old-limit.md) |
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
+| A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
 | A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
 | A restore returned a moved platform to its former shard | [bug-restore-reverts-platform-move](bug-restore-reverts-platform-move.md) |
 | An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |

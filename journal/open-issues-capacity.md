@@ -24,11 +24,36 @@ A window that is lost for another cause would be a bug. So the evaluator was ins
 | `stampede --flat` | 490 | 0 | 0 | 0 | 0 |
 | The same with one priority | 814 | 0 | 0 | 0 | 0 |
 
-That is the planner in virtual time. The 1% to 2% of [real processes at full load](full-load.md) were not classified.
+That is the planner in virtual time. The next table classifies every reserved window in the histories of real processes: 160 cells and three servers for 150 s, on three shared cores. It omits two windows that had neither a start nor a later decision; the one examined was cancelled.
+
+| Scenario, seed | Windows that started in time | Revoked by a lower limit | By a preemption | Otherwise |
+| --- | --- | --- | --- | --- |
+| `wave`, 501 | 822 | 5 | 0 | 0 |
+| `wave --flat`, 502 | 1,176 | 0 | 0 | 0 |
+| `overload`, 503 | 184 | 8 | 0 | 0 |
+| `wave --flat --arrays 0.3 --pinned 0.5 --kill-leader-at 75s`, 504 | 1,417 | 0 | 10 | 0 |
+
+In the last run, beside two compilations, one commit took 2.6 s, so a rejection arrived 0.1 s [after its deadline](#starved-servers-miss-deadlines). The runs with [64,000 cells](full-load.md) were not repeated.
 
 An estimate cannot be exact, since it depends on later arrivals. Attempts at better ones [cost goodput](honest-windows.md). The worst small tenant's share of finished work is no promise, and was not reached.
 
 **Test.** `planner.TestReservedWindowSurvivesAnUnforecastCut`.
+
+## An overrun delays a reserved window
+
+`overrun-delays-window`. The jobs of those scenarios end on time. If a job instead overruns in the memory of a window, the window is lost without a cut or a preemption: its task is planned again after 2 s.
+Only a window [without the slack for that](bug-overrun-takes-memory-of-booking.md) evicts the job. An attempt let every window do so.
+
+A program of 9 s declared 5 s, and the next window needed its memory. Each figure is from one run of real processes.
+
+| Another cell | Today | With the attempt |
+| --- | --- | --- |
+| None | The task starts 2.0 s late, and the job is evicted | It starts 0.9 s late, and the job is evicted |
+| Becomes free 1.5 s later | The task starts there 2.0 s late, and the job finishes | It starts 0.9 s late; the job is evicted, and repeats all its work |
+
+It was not kept. Both cannot have the memory, and it trades any amount of unsaved work for about a second of a task that has slack.
+
+**Test.** `planner.TestReservedWindowStartsInTimeDespiteAnOverrunInItsMemory`.
 
 ## Starved servers miss deadlines
 
@@ -40,17 +65,17 @@ The [collapse under starvation](starvation.md) was fixed, and [forwarded calls a
 ## A large backlog delays the end of an outage
 
 `large-backlog-delays-catch-up`. Each overdue task needs a revision of its own, so the time grows with their number. The planner alone took 4.4 µs for each, in one run on a loaded host.
-A fix was not reached. It needs a limit on a shard's live tasks, or one record that rejects many.
+No bound is possible for every size. One record could reject many, but a watcher must still get each task's revision, and a limit on a shard's live tasks would only refuse the work.
 
-A restart with a million tasks [became faster](recovery-time.md), and [searches no longer delay rejections](tails.md#restarts-with-a-million-tasks). Whether limits and deadlines then hold is unknown: the [one later run](leads-consensus.md) was inconclusive.
-The two late publications and the ledger time that was 1.5 s ahead were never explained. The successes without an exit event and the spurious fences did not repeat with 3,200 sessions; 64,000 were not tried again.
+Limits and deadlines [hold after a restart](unexplained-findings.md) with a million tasks that are not overdue.
 
 **Test.** `planner.TestLargeBacklogIsRejectedWithinFiveSecondsOfAnOutage`, which extrapolates from 5,000 tasks.
 
 ## Audit records never expire
 
-`audit-records-never-expire`. A fix was not reached. Deleting them needs a retention that the operator chooses, and every replica must apply it alike. Usage totals and the records of join tokens stay too.
+`audit-records-never-expire`. The records of join tokens [now expire](bug-join-token-records-stay.md). For the rest, no fix keeps the promises: the audit log names every change by an operator or approver, and usage totals outlast their tasks.
+An expiry would delete both. The totals are one row for each tenant.
 
-The leader's growth of 85 MB a minute after a stall was [attributed to huge pages](shard-loop.md), which the server now limits. It [did not repeat](leads-consensus.md).
+The leader's growth of 85 MB a minute after a stall is [in another entry](unexplained-findings.md#a-leaders-memory-after-a-burst).
 
 **Test.** `store.TestAuditRecordsExpire`.

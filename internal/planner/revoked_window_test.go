@@ -21,3 +21,18 @@ func TestReservedWindowSurvivesAnUnforecastCut(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "cut-revokes-window", violation)
 }
+
+func TestReservedWindowStartsInTimeDespiteAnOverrunInItsMemory(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 3*second, hour, mayOverrun, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("booked", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+10*second))
+	s.expectReservedWindow("booked", true)
+
+	s.advanceEndless("job", 11*second)
+
+	var violation error
+	if task := s.tasks["booked"]; task.StartedAt == 0 {
+		violation = fmt.Errorf("status = %v 1 s into the reserved window, expected a start", task.Status)
+	}
+	require.ExpectedFailure(t, "overrun-delays-window", violation)
+}
