@@ -55,6 +55,7 @@ func (d *Driver) prepareProcessMode(job driver.Job, spec *sandbox.Spec) (*proces
 		return nil, fmt.Errorf("%w: process mode is unavailable: %w", driver.ErrHostFault, d.engineErr)
 	}
 	opened, err := e.openImage(job.StateDirectory, job.ScratchDirectory, task.Spec.Exec.Secrets, spec)
+	spec.Engine.Epoch = task.Epoch
 	return &processMode{engineID: e.Id, image: opened}, err
 }
 

@@ -1,9 +1,12 @@
 package exec
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -31,5 +34,18 @@ func TestRestoredJobHasNoStaleEpochVariable(t *testing.T) {
 	second.requireSuccess()
 	if stdout := second.readLog(joblog.Stdout); stdout != "unset 4\n" {
 		t.Errorf("stdout = %q, expected no variable and epoch 4", stdout)
+	}
+}
+
+func TestEpochNeedsNoWriteToTheDisk(t *testing.T) {
+	t.Parallel()
+	j := startProcessScript(t, "true"+awaitFileScript+"umbra epoch")
+	j.waitForOutput("waiting")
+	// As on a full disk, the file of the first request cannot be created.
+	require.NoError(t, os.Mkdir(filepath.Join(j.StateDirectory, mailboxDirectoryName, "1.partial"), 0o755))
+	j.createFile("go")
+	j.requireSuccess()
+	if stdout := j.readLog(joblog.Stdout); stdout != "waiting\n3\n" {
+		t.Errorf("stdout = %q, expected epoch 3", stdout)
 	}
 }

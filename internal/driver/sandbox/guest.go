@@ -75,7 +75,7 @@ func runGuest(arguments []string) error {
 	}
 	// Standard input is the writing end of the pipe, since a restore replaces only the three standard descriptors.
 	proxy := &mailbox.Proxy{Directory: mailboxDirectory, Notifications: os.Stdin, MaxBodyBytes: config.MaxBodyBytes}
-	go jobapi.Serve(&http.Server{Handler: proxy}, listener)
+	go jobapi.Serve(&http.Server{Handler: newGuestHandler(proxy)}, listener)
 	var exit guestExit
 	exit.Code, err = runGuestCommand(arguments[1:], readJobEnvironment())
 	if err != nil {
@@ -86,6 +86,20 @@ func runGuest(arguments []string) error {
 		return err
 	}
 	return os.WriteFile(mailboxDirectory+"/"+ExitFileName, record, 0o644)
+}
+
+// newGuestHandler answers requests for the epoch, and passes the others to proxy, which needs space on the disk.
+func newGuestHandler(proxy http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && request.URL.Path == jobapi.EpochPath {
+			// The link is missing if an agent of an earlier release has restored the image.
+			if epoch, err := os.Readlink(epochLinkPath); err == nil {
+				fmt.Fprintln(response, epoch)
+				return
+			}
+		}
+		proxy.ServeHTTP(response, request)
+	}
 }
 
 func runGuestCommand(command, environment []string) (exitCode int, err error) {

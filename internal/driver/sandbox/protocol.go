@@ -22,6 +22,8 @@ const (
 	// With an engine, SocketPath links to guestSocketPath, whose requests pass through mailboxDirectory.
 	guestSocketPath  = "/dev/job.sock"
 	mailboxDirectory = "/umbra/mailbox"
+	// epochLinkPath is a symlink to Engine.Epoch in decimal. Unlike a file, it cannot be open in an image.
+	epochLinkPath = "/umbra/.epoch"
 	// libraryDirectory is the directory of Spec.Loader.
 	libraryDirectory = "/umbra/lib"
 )
@@ -93,6 +95,8 @@ type Engine struct {
 	MailboxDirectory string
 	Notifications    *os.File `json:"-"`
 	MaxBodyBytes     int64
+	// Epoch is the answer to jobapi.EpochPath.
+	Epoch uint64
 }
 
 // setup is Spec with what the supervisor cannot determine by itself.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -73,6 +74,7 @@ func listRootEntries(spec Spec) (map[string]rootEntry, error) {
 	}
 	if engine := spec.Engine; engine != nil {
 		entries[SocketPath] = rootEntry{source: guestSocketPath, isSymlink: true}
+		entries[epochLinkPath] = rootEntry{source: strconv.FormatUint(engine.Epoch, 10), isSymlink: true}
 		entries[gvisor.ExecutablePath] = rootEntry{source: engine.Path}
 		entries[mailboxDirectory] = rootEntry{source: engine.MailboxDirectory, isWritable: true}
 		if engine.ImageDirectory != "" {
