@@ -28,14 +28,19 @@ func DigestRequest(task *ledgerpb.Task) uint64 {
 }
 
 // MakeNotice returns the notice of the transaction with sequence, which replaces old or nil with task. It is nil without a cancellation, an update or a requeue.
+// The rejection of a synthetic task with a checkpoint counts as a cancellation, because both leave only a version without its state on the cells.
 func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice {
 	spec := task.Spec
-	isCancellation, isRequeue := task.Status == ledgerpb.Status_STATUS_CANCELLED, old == nil && task.RequeueCount > 0
+	isRejection := task.Status == ledgerpb.Status_STATUS_REJECTED && spec.GetExec() == nil && HasData(task.Checkpoint.GetContent())
+	isCancellation, isRequeue := task.Status == ledgerpb.Status_STATUS_CANCELLED || isRejection, old == nil && task.RequeueCount > 0
 	isUpdate := old != nil && spec.GetOriginal() != nil && old.Spec.GetRevision() != spec.Revision && !proto.Equal(GetAmendment(old.Spec), GetAmendment(spec))
 	if !isCancellation && !isRequeue && !isUpdate {
 		return nil
 	}
 	notice := &ledgerpb.TaskNotice{TaskId: task.Id, RequestDigest: DigestRequest(task), Sequence: sequence, RequeueCount: task.RequeueCount}
+	if isRejection {
+		notice.Rejection = task.Decision
+	}
 	if !isCancellation {
 		notice.Amendment = GetAmendment(spec)
 	} else if spec.GetOriginal() != nil {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // loseCommands executes commands and reverts them. It returns what the first of restoredCells would have kept of them.
@@ -58,6 +60,30 @@ func TestLostCancellationKeepsTheOutputsThatPrecededIt(t *testing.T) {
 
 		s.expectStatus("job", pb.Status_STATUS_CANCELLED)
 		expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
+		expectEqual(t, "length of may_run_again", len(s.readRestoreReport().MayRunAgain), 0)
+	}
+}
+
+func TestLostRejectionOfASyntheticTaskIsRepeated(t *testing.T) {
+	for _, isStateReleased := range []bool{true, false} {
+		s := newTestShard(t, len(restoredCells), 1)
+		task := s.submit("job", 100, minute, 10*hour, func(spec *pb.Spec) { spec.StateBytes = 1 })
+		lost, version := lifecycle.CopyTask(task), newStoredCheckpoint(task, 1, 1, 0)
+		lost.Checkpoint = version.Checkpoint
+		lifecycle.RejectTask(s.now, lost, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED})
+		if isStateReleased {
+			version = newStoredResult(task, 1, 1, 0, nil)
+		}
+		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{version}}
+		if notice := ledger.MakeNotice(s.state.Sequence()+1, task, lost); notice != nil {
+			inventory.Notices = append(inventory.Notices, notice)
+		}
+		s.restore(second)
+
+		s.finishRestoreWith(inventory)
+
+		s.expectStatus("job", pb.Status_STATUS_REJECTED)
+		s.expectDecision("job", umbrav1.Outcome_OUTCOME_REJECTED, "LIMIT_REDUCED")
 		expectEqual(t, "length of may_run_again", len(s.readRestoreReport().MayRunAgain), 0)
 	}
 }

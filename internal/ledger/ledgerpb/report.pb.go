@@ -1507,7 +1507,7 @@ func (x *DiscardedInstance) GetLogs() *UnsavedLogs {
 	return nil
 }
 
-// TaskNotice is a committed cancellation, update or requeue. None leaves data on a disk, so some cells keep a notice for a restore.
+// TaskNotice is a committed cancellation, rejection, update or requeue. None leaves data on a disk, so some cells keep a notice for a restore.
 type TaskNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TaskId uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
@@ -1529,8 +1529,10 @@ type TaskNotice struct {
 	IsPartial bool `protobuf:"varint,9,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Only for the cancellation of an amended task: the values that the task had then.
 	FinalAmendment *Amendment `protobuf:"bytes,10,opt,name=final_amendment,json=finalAmendment,proto3" json:"final_amendment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for a rejection, whose other fields are those of a cancellation.
+	Rejection     *Decision `protobuf:"bytes,11,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskNotice) Reset() {
@@ -1629,6 +1631,13 @@ func (x *TaskNotice) GetIsPartial() bool {
 func (x *TaskNotice) GetFinalAmendment() *Amendment {
 	if x != nil {
 		return x.FinalAmendment
+	}
+	return nil
+}
+
+func (x *TaskNotice) GetRejection() *Decision {
+	if x != nil {
+		return x.Rejection
 	}
 	return nil
 }
@@ -2100,7 +2109,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11DiscardedInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
-	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\xac\x03\n" +
+	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\xe2\x03\n" +
 	"\n" +
 	"TaskNotice\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
@@ -2114,7 +2123,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\t \x01(\bR\tisPartial\x12@\n" +
 	"\x0ffinal_amendment\x18\n" +
-	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\"A\n" +
+	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\x124\n" +
+	"\trejection\x18\v \x01(\v2\x16.umbra.ledger.DecisionR\trejection\"A\n" +
 	"\vTaskNotices\x122\n" +
 	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xc9\x02\n" +
 	"\rStoredVersion\x12\x1b\n" +
@@ -2195,7 +2205,8 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*UnsavedLogs)(nil),          // 31: umbra.ledger.UnsavedLogs
 	(*Amendment)(nil),            // 32: umbra.ledger.Amendment
 	(*Content)(nil),              // 33: umbra.ledger.Content
-	(*Replica)(nil),              // 34: umbra.ledger.Replica
+	(*Decision)(nil),             // 34: umbra.ledger.Decision
+	(*Replica)(nil),              // 35: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	25, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -2240,19 +2251,20 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	21, // 39: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
 	33, // 40: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
 	32, // 41: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	19, // 42: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	26, // 43: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	22, // 44: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	24, // 45: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	31, // 46: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	26, // 47: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	22, // 48: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	34, // 49: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	34, // 42: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	19, // 43: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	26, // 44: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	22, // 45: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	24, // 46: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	31, // 47: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	26, // 48: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	22, // 49: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	35, // 50: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

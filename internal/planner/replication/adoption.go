@@ -290,8 +290,8 @@ func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Ob
 
 // adoptOutcome finishes task, a new record that has adopted its result. exit is nil if the result has none.
 func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.Object, exit *ledgerpb.StoredExit) {
-	if m.findCancellation(task) != nil {
-		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+	if notice := m.findCancellation(task); notice != nil {
+		finishByNotice(now, task, notice)
 		return
 	}
 	if exit == nil {

@@ -171,9 +171,18 @@ func (m *Manager) repeatCancellation(now int64, old *ledgerpb.Task, report *umbr
 		ledger.SetAmendment(task, notice.FinalAmendment)
 		task.RequeueCount = max(task.RequeueCount, notice.RequeueCount)
 	}
-	lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+	finishByNotice(now, task, notice)
 	report.EndedTasks = append(report.EndedTasks, toTaskName(task))
 	transaction := m.committer.NewTransaction(now, task)
 	m.MarkRepetition(transaction, task)
 	return m.committer.Commit(transaction)
+}
+
+// finishByNotice cancels or rejects task, a new record, as notice from findCancellation says.
+func finishByNotice(now int64, task *ledgerpb.Task, notice *ledgerpb.TaskNotice) {
+	if lost := notice.Rejection; lost != nil {
+		lifecycle.RejectTask(now, task, lifecycle.NewCause(lost.Reason, lost.Resource, lost.Requested, lost.Available)).Dependency = lost.Dependency
+	} else {
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+	}
 }
