@@ -437,6 +437,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore revived revoked tokens | [bug-restore-revocations](bug-restore-revocations.md) |
 | A restore showed a failure that a requeue had undone | [bug-restore-shows-undone-failure](bug-restore-shows-undone-failure.md) |
 | A restore showed a rejected synthetic task as failed | [bug-restore-fails-rejected-task](bug-restore-fails-rejected-task.md) |
+| After a restore, a task that never started had expired logs | [bug-restore-expires-logs-of-unstarted-task](bug-restore-expires-logs-of-unstarted-task.md) |
 | Telemetry brought back a retired cell | [bug-retired-cell-returns](bug-retired-cell-returns.md) |
 | Two faulty cells used up a task's attempts | [bug-retries-alternate-between-cells](bug-retries-alternate-between-cells.md) |
 | Every attempt ran on the one faulty cell | [bug-retries-on-faulty-cell](bug-retries-on-faulty-cell.md) |

@@ -10,8 +10,3 @@
 | Copies on a platform that was retired after the backup displace real ones | Reading | [Already fixed](bug-restore-changed-cells.md) |
 | A platform that the directory lacks joins another shard | Real processes, and a server test | [Fixed later](bug-restore-reassigns-new-platform.md), except for `restore-reverts-platform-move` |
 | A server of 0.1.0 drops the fields of directory uploads and state downloads | Reading | The client already refuses both, in `client/release.go` |
-
-## Logs of a task that never started
-
-`restore-expires-logs-of-unstarted-task`, from an independent test of the whole system. A restore raises the epoch of every unfinished task, and the server takes a finished task with an epoch and no object for one whose data is gone.
-No fix was tried. The record cannot tell it from a task that started after the backup and lost its data, for which empty logs would be the wrong answer.

@@ -88,8 +88,7 @@ func TestRestoredTaskThatNeverStartedHasEmptyLogs(t *testing.T) {
 
 	_, err := require.Value(umbrav1.NewOutputServiceClient(c.operator).ReadLogs(ctx, &umbrav1.ReadLogsRequest{Tenant: testTenant, RequestId: "program"})).Recv()
 
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if !errors.Is(err, io.EOF) {
+		t.Errorf("error = %v, expected the end of empty logs", err)
 	}
-	require.ExpectedFailure(t, "restore-expires-logs-of-unstarted-task", err)
 }

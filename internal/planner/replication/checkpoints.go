@@ -117,7 +117,7 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		m.recordUnsavedLogs(transaction, task)
 		m.reservePointStorage(transaction, task)
 		switch {
-		case ledger.IsFinished(task) && m.state.Object(task.Id) != nil:
+		case ledger.IsFinished(task) && (m.state.Object(task.Id) != nil || hasEpochWithoutInstance(task)):
 			m.retireObject(transaction.Time, m.IncludeObject(transaction, task), task)
 		case ledger.IsStarted(task) && task.Epoch != m.state.Task(task.Id).GetEpoch():
 			m.prepareReplicas(transaction, m.IncludeObject(transaction, task), task)
@@ -162,6 +162,11 @@ func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *led
 		m.addMissingReplicas(transaction.Time, object, task, task.Cell)
 	}
 	m.choosePartner(transaction.Time, object, task)
+}
+
+// hasEpochWithoutInstance reports whether task is a program that has not started, although it has an epoch, as it does after a restore.
+func hasEpochWithoutInstance(task *ledgerpb.Task) bool {
+	return task.Spec.Exec != nil && task.Epoch != 0 && task.StartedAt == 0 && task.Checkpoint == nil
 }
 
 // retireObject keeps the object of a finished task while it has a result or unsaved logs. It also keeps that of a

@@ -1,0 +1,14 @@
+# After a restore, a task that never started had expired logs
+
+**Found by** an independent test of the whole system.
+
+**How it showed.** A program waited at the backup, and was cancelled after the restore. `umbra task logs` said that its logs had expired.
+
+**Cause.** A restore raises the epoch of every unfinished task. The server takes a finished program with an epoch and no object for one whose data has expired, and only a start created the object.
+
+**Fix.** Such a task gets an empty object when it finishes, like a program whose instance never ran. A test of `started_at` in the server was rejected: a task that has adopted logs has none either, and those do expire.
+
+**Cost.** One small record in memory for each such task, for the retention of outputs. A task that first started after the backup, and of which no cell has returned anything, also has empty logs, as it
+already did while it waited. So does a requeued task without a checkpoint whose logs had expired, if it does not start again.
+
+**Test.** `TestRestoredTaskThatNeverStartedHasEmptyLogs`.
