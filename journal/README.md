@@ -267,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A task that needed the quota and the memory of one job never started | [bug-quota-victim-loses-scheduled-eviction](bug-quota-victim-loses-scheduled-eviction.md) |
 | An overrunning job got an accepted task rejected | [bug-overrun-takes-memory-of-booking](bug-overrun-takes-memory-of-booking.md) |
 | A window evicted overrunning jobs whose memory it did not need | [bug-window-evicts-unrelated-overruns](bug-window-evicts-unrelated-overruns.md) |
+| A window evicted a job, and then did not start | [bug-window-evicts-without-starting](bug-window-evicts-without-starting.md) |
 | Overrunning jobs stopped each other in turn under an energy quota | [bug-overruns-cycle-under-energy-quota](bug-overruns-cycle-under-energy-quota.md) |
 | Overrunning jobs stopped each other in turn for the power of a cell | [bug-overruns-cycle-for-power](bug-overruns-cycle-for-power.md) |
 | A task with `max_duration` was rejected behind an overrunning job | [bug-lost-overrun-mark-survives-update](bug-lost-overrun-mark-survives-update.md) |

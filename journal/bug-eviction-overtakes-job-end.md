@@ -14,7 +14,7 @@ A deferral in the last 6 s before the deadline first asks the cell, so its rejec
 A deferral in the last 6 s aborts a move, and takes one round trip longer.
 
 **Tests.** In `planner`: the evictions of `TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult`, `TestEvictingTaskStartsBeforeItsVictimsCellAnswers`, `TestDeferralShortlyBeforeItsRejectionAwaitsTheCell` and `TestRandomCommandsEndEveryPendingStop`.
-Also `ledger.TestEvictedInstanceRegainsItsFootprintOnlyByItsEnd` and `core.TestEvictedInstanceIsStoppedWithoutASession`. The simulation's tasks need no memory, so it evicts none.
+Also `ledger.TestEvictedInstanceRegainsItsFootprintOnlyByItsEnd` and `core.TestEvictedInstanceIsStoppedWithoutASession`.
 
 **Still open.** `unanswered-stop-discards-result`. To the leader, a silent cell whose job has exited looks like one whose job is suspended. P4 requires the second to be decided before its deadline, and a rejection is final.
 Waiting beyond the deadline was tried, and was [a bug of its own](bug-pending-stop-on-silent-platform.md). During an upgrade, an earlier replica would drop the pending stop, and an earlier agent cannot answer it.

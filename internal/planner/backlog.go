@@ -329,6 +329,15 @@ func (p *Planner) checkStart(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	return p.checkHostInService(task, cell, cell.isSchedulable || lifecycle.KeepsWindow(cell.Record, task))
 }
 
+// checkStartTime returns why it is too late to start the task's advance reservation. The shard may have had no leader when that began.
+func checkStartTime(now int64, task *ledgerpb.Task) (lifecycle.Cause, bool) {
+	neededTime, availableTime := timeline.DivideUp(lifecycle.ComputeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now)
+	if neededTime > availableTime {
+		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true
+	}
+	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, now >= lifecycle.GetReservationEnd(task)
+}
+
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
 func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
@@ -336,14 +345,10 @@ func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	if !isBlocked {
 		cause, isBlocked = p.checkVacancy(now, task)
 	}
-	// The shard may have had no leader when the reservation began.
-	switch neededTime, availableTime := timeline.DivideUp(lifecycle.ComputeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now); {
-	case isBlocked:
-	case neededTime > availableTime:
-		cause, isBlocked = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true
-	case now >= lifecycle.GetReservationEnd(task):
-		cause, isBlocked = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
-	case ledger.SumWork(task.Reservation, now, Never) < lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, cell.Cell):
+	if !isBlocked {
+		cause, isBlocked = checkStartTime(now, task)
+	}
+	if !isBlocked && ledger.SumWork(task.Reservation, now, Never) < lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, cell.Cell) {
 		// A job that starts too late to finish in its window holds its memory beyond it.
 		shortfall, _ := cell.Timeline.FindShortfall(timeline.Grant{Start: lifecycle.GetReservationEnd(task), End: Never, Load: ledger.GetInstanceFootprint(task.Spec)})
 		if !shortfall.IsFound() {

@@ -253,10 +253,17 @@ func (p *Planner) reserveRunUntil(now int64, task *ledgerpb.Task, cell *cellEntr
 }
 
 // listDueEvictions returns the next revisions of the instances that the start of the task's advance reservation evicts.
-func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) (victims []*ledgerpb.Task) {
+// It returns none if the task could not start even so.
+func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) []*ledgerpb.Task {
 	cell := p.state.Cell(task.Cell)
 	missing := p.computeFootprint(task, p.fleet.cells.Get(task.Cell)).Minus(cell.GetVacancy())
-	victims = p.listDueEvictionsOn(now, task, cell, missing, isAwaitingSlot(cell))
+	victims := p.listDueEvictionsOn(now, task, cell, missing, isAwaitingSlot(cell))
+	for _, victim := range victims {
+		missing.Memory -= victim.Spec.MemoryBytes
+	}
+	if task.Spec.MemoryBytes > 0 && missing.Memory > 0 {
+		return nil
+	}
 	for _, name := range task.StorageCells {
 		if other := p.state.Cell(name); other != nil && other != cell {
 			missingBytes := ledger.ComputeReservedBytes(task.Spec) - other.GetVacancy().Storage
@@ -272,6 +279,9 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 		return nil
 	}
 	if _, isBlocked := p.checkStart(task); isBlocked {
+		return nil
+	}
+	if _, isTooLate := checkStartTime(now, task); isTooLate {
 		return nil
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))

@@ -16,6 +16,7 @@ const (
 	ratedHeat    = 950_000
 	safetyShare  = 100_000
 	transferHeat = 50_000
+	memoryBytes  = 1 << 40
 
 	publicationInterval = 10 * time.Second
 	publicationValidity = 30 * time.Second

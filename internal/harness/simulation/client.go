@@ -123,6 +123,9 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 		MaxAttempts:        1,
 		ForbidSuspension:   w.DrawPercent(10),
 	}
+	if w.demandsMemory {
+		spec.MemoryBytes = memoryBytes / 100 * world.DrawOne[int64](w.World, 0, 30, 60, 90)
+	}
 	if w.DrawPercent(30) {
 		spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
 		if spec.Duration%2 == 0 {

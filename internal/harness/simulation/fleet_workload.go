@@ -30,7 +30,8 @@ type fleetWorkload struct {
 	operationLatency time.Duration
 
 	// linkRate is in bytes a second.
-	linkRate int64
+	linkRate      int64
+	demandsMemory bool
 
 	// requests lists them all from the start, and views every revision of the directory so far.
 	requests    []*request

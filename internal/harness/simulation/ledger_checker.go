@@ -45,6 +45,8 @@ type ledgerChecker struct {
 	// heldRequests has the request IDs that were admitted above the committed approvalThreshold, and approvedRequests those whose approval was sent.
 	heldRequests, approvedRequests map[string]bool
 	approvalThreshold              int64
+	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.
+	evictedForWindow []*ledgerpb.Task
 	// publishedLimits holds each cell's publications, in order.
 	publishedLimits map[string][][]*ledgerpb.LimitStep
 }
@@ -134,12 +136,15 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	slices.Sort(changedCells)
 	for _, name := range slices.Compact(changedCells) {
 		l.checkBudget(l.cells[name])
+		l.checkMemory(name)
 	}
 }
 
 // checkPreemptions checks that each task that is preempted in the transaction yields to one that gains a reservation on its cell there.
+// Only an eviction may instead yield to an earlier reservation, which the next transaction must then start.
 func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
-	var victims []*ledgerpb.Task
+	l.checkEvictorStart(transaction)
+	var victims, evictedTasks []*ledgerpb.Task
 	gainedCells := map[string]bool{}
 	for _, task := range transaction.Tasks {
 		old := l.findTask(task.RequestId)
@@ -150,12 +155,17 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		switch {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
+		case isMemoryEviction(old, task, hadReservation):
+			evictedTasks = append(evictedTasks, old)
+		case l.isExtendedUntilEviction(old, task):
 		case isPreempted && isChanged && hadReservation && old.Move == nil:
 			victims = append(victims, old)
 		case isChanged && len(task.Reservation) > 0:
 			gainedCells[task.Cell] = true
 		}
 	}
+	l.cluster.counters["evictions"] += len(evictedTasks)
+	l.evictedForWindow = slices.DeleteFunc(evictedTasks, func(victim *ledgerpb.Task) bool { return gainedCells[victim.Cell] })
 	for _, victim := range victims {
 		if l.cluster.counters["preemptions"]++; !gainedCells[victim.Cell] {
 			l.cluster.Failf("transaction %d preempts task %d on %s for no other task", l.sequence, victim.Id, victim.Cell)
@@ -177,9 +187,9 @@ type taskSummary struct{ task *ledgerpb.Task }
 
 func (s taskSummary) String() string {
 	t := s.task
-	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v %s",
+	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v pending stop %v evictors %v %s",
 		t.Id, t.RequestId, t.Revision, t.Status, t.Decision.GetOutcome(), t.Decision.GetReason(), t.Cell, t.Epoch,
-		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.Failure)
+		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.PendingStop, t.EvictorIds, t.Failure)
 }
 
 func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {

@@ -28,6 +28,8 @@ const (
 	WorkloadRecovery Workload = "recovery"
 	// WorkloadFleet runs the ledger, the planner, the shard core and the agents' core.
 	WorkloadFleet Workload = "fleet"
+	// WorkloadEviction is WorkloadFleet with tasks that also compete for memory.
+	WorkloadEviction Workload = "eviction"
 )
 
 // Counters counts what happened in a run, by name. They show that the faults bite
@@ -79,8 +81,10 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}
 		faultDuration = 14 * time.Second
 		recoveryTimeout = 60 * time.Second
-	case WorkloadFleet:
-		cluster.workload = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3))
+	case WorkloadFleet, WorkloadEviction:
+		fleet := newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3))
+		fleet.demandsMemory = kind == WorkloadEviction
+		cluster.workload = fleet
 		faultDuration = fleetFaultDuration
 		recoveryTimeout = 90 * time.Second
 	default:

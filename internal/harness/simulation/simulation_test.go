@@ -102,8 +102,12 @@ func TestFleetWorkload(t *testing.T) {
 		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused")
 }
 
+func TestEvictionWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadEviction, 100), "evictions")
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet} {
+	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet, WorkloadEviction} {
 		fingerprints := map[uint64]bool{}
 		const replayCount = 12
 		for seed := range uint64(replayCount) {

@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// occupiesMemory reports whether the task, which may be nil, has an instance that can still run. A pending stop without a cell is an eviction.
+func occupiesMemory(task *ledgerpb.Task) bool {
+	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && !task.HasJobEnded && (task.PendingStop == nil || task.PendingStop.Cell != "")
+}
+
+func yieldsMemory(decision *ledgerpb.Decision) bool {
+	return decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && decision.Resource == umbrav1.Resource_RESOURCE_MEMORY
+}
+
+// isMemoryEviction reports whether task ends the instance of old for the memory of another.
+// A job that forbids suspension ends with its reservation in any case.
+func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
+	if task.Spec.GetForbidSuspension() && !hadReservation {
+		return false
+	}
+	isFenced := task.Epoch > old.GetEpoch() && task.Decision.GetVersion() != old.GetDecision().GetVersion()
+	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(task.PendingStop) || isFenced && yieldsMemory(task.Decision))
+}
+
+// isExtendedUntilEviction reports whether task only restates that it was preempted, with at least the power of old at every future time.
+func (l *ledgerChecker) isExtendedUntilEviction(old, task *ledgerpb.Task) bool {
+	const preempted = umbrav1.ReasonCode_REASON_CODE_PREEMPTED
+	if len(old.GetEvictorIds()) == 0 || old.Decision.Reason != preempted || task.Decision.Reason != preempted || task.Cell != old.Cell {
+		return false
+	}
+	for _, segment := range old.Reservation {
+		coveredUntil := max(l.time, segment.Start)
+		for _, successor := range task.Reservation {
+			if successor.Start <= coveredUntil && successor.Power >= segment.Power {
+				coveredUntil = max(coveredUntil, successor.End)
+			}
+		}
+		if coveredUntil < segment.End {
+			return false
+		}
+	}
+	return true
+}
+
+// checkEvictorStart checks that transaction starts a task on the cell of each of l.evictedForWindow.
+func (l *ledgerChecker) checkEvictorStart(transaction *ledgerpb.Transaction) {
+	for _, victim := range l.evictedForWindow {
+		l.cluster.counters["evictions at a window's start"]++
+		if !slices.ContainsFunc(transaction.Tasks, func(task *ledgerpb.Task) bool {
+			return task.Cell == victim.Cell && occupiesMemory(task) && !occupiesMemory(l.findTask(task.RequestId))
+		}) {
+			l.cluster.Failf("transaction %d evicts task %d on %s, but the next starts no task there", l.sequence-1, victim.Id, victim.Cell)
+		}
+	}
+}
+
+// checkMemory checks that the instances on the named cell, and those that move to it, fit its memory.
+func (l *ledgerChecker) checkMemory(cellName string) {
+	var occupiedBytes int64
+	for _, task := range l.liveTasks {
+		if occupiesMemory(task) && (task.Cell == cellName || cellName != "" && task.Move.GetTarget() == cellName) {
+			occupiedBytes += task.Spec.MemoryBytes
+		}
+	}
+	if occupiedBytes > memoryBytes {
+		l.cluster.Failf("the jobs of %s occupy memory_bytes=%d, expected at most %d", cellName, occupiedBytes, memoryBytes)
+	}
+}
