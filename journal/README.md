@@ -516,3 +516,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Tasks with many dependencies were rejected after their deadline | [bug-wide-dependencies-delay-rejections](bug-wide-dependencies-delay-rejections.md) |
 | A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |
 | A max_duration of 0 meant no limit | [bug-zero-max-duration](bug-zero-max-duration.md) |
+| During an upgrade, an input of many files stalled its task | [bug-relay-stalls-on-many-files](bug-relay-stalls-on-many-files.md) |

@@ -157,7 +157,7 @@ func (n inputNetwork) OpenReplica(ctx context.Context, holder *agentpb.InputHold
 
 func (n inputNetwork) OpenRelay(ctx context.Context, source *agentpb.InputSource) inputs.Tree {
 	ctx, cancel := context.WithCancel(ctx)
-	return &relayedInput{ctx, cancel, n.newClient(), proto.CloneOf(cmp.Or(source.Relay, source.OutputRelay)), source.Relay != nil}
+	return &relayedInput{ctx: ctx, cancel: cancel, client: n.newClient(), request: proto.CloneOf(cmp.Or(source.Relay, source.OutputRelay)), isArtifact: source.Relay != nil}
 }
 
 func (n inputNetwork) PaceReception(ctx context.Context, byteCount int) error {
@@ -172,6 +172,10 @@ type relayedInput struct {
 	request *agentpb.ReadInputRequest
 	// isArtifact is false for the outputs of a task.
 	isArtifact bool
+	// stream is the last call, or nil. Unless nextPath is empty, it continues with that file.
+	stream       agentpb.InputService_ReadInputClient
+	cancelStream context.CancelFunc
+	nextPath     string
 }
 
 func (a *relayedInput) Close() { a.cancel() }
@@ -199,17 +203,31 @@ func (a *relayedInput) ListEmptyDirectories() (paths []string, err error) {
 	return paths, err
 }
 
-func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) error {
-	a.request.Path, a.request.Offset = []byte(path), offset
-	stream, err := a.client.ReadInput(a.ctx, a.request)
+func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) (err error) {
+	if path == "" || path != a.nextPath || offset != 0 {
+		err = a.openStream(path, offset)
+	}
+	a.nextPath = ""
 	for err == nil {
 		var response *agentpb.ReadInputResponse
-		response, err = stream.Recv()
-		if errors.Is(err, io.EOF) {
+		response, err = a.stream.Recv()
+		if a.nextPath = string(response.GetNextPath()); a.nextPath != "" || errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			err = consume(response.Data)
 		}
 	}
+	return err
+}
+
+// openStream replaces the stream. A positive offset resumes an earlier fetch, which may have the following files too.
+func (a *relayedInput) openStream(path string, offset int64) (err error) {
+	if a.cancelStream != nil {
+		a.cancelStream()
+	}
+	var ctx context.Context
+	ctx, a.cancelStream = context.WithCancel(a.ctx)
+	a.request.Path, a.request.Offset, a.request.ReadsFollowingFiles = []byte(path), offset, offset == 0
+	a.stream, err = a.client.ReadInput(ctx, a.request)
 	return err
 }

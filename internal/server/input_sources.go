@@ -148,14 +148,16 @@ func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agent
 	}
 	input := task.Spec.Inputs[request.InputIndex]
 	send := func(data []byte) error { return stream.Send(&agentpb.ReadInputResponse{Data: data}) }
+	sendNextPath := func(path string) error { return stream.Send(&agentpb.ReadInputResponse{NextPath: []byte(path)}) }
 	if input.Task != "" {
-		return s.relayTaskInput(stream.Context(), shard, input, request, send)
+		return s.relayTaskInput(stream.Context(), shard, input, request, send, sendNextPath)
 	}
 	return s.relayArtifact(stream.Context(), &shardpb.ArtifactKey{Tenant: task.Tenant, Name: input.Artifact}, request.Offset, send)
 }
 
 // relayTaskInput passes to send the file of input's producer that request names, or else the path of each of its files or empty directories.
-func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *ledgerpb.Input, request *agentpb.ReadInputRequest, send func([]byte) error) error {
+// sendNextPath precedes each following file.
+func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *ledgerpb.Input, request *agentpb.ReadInputRequest, send func([]byte) error, sendNextPath func(string) error) error {
 	tree, err := s.openResult(ctx, func() (*storedObject, error) {
 		return s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: input.TaskId}})
 	})
@@ -164,7 +166,18 @@ func (s *dataRelay) relayTaskInput(ctx context.Context, shard uint32, input *led
 	}
 	defer tree.Close()
 	if len(request.Path) > 0 {
-		return convertCellError(ctx, tree.ReadFile(string(request.Path), request.Offset, func(data []byte) error { return send(bytes.Clone(data)) }))
+		sendCopy := func(data []byte) error { return send(bytes.Clone(data)) }
+		if err := tree.ReadFile(string(request.Path), request.Offset, sendCopy); err != nil || !request.ReadsFollowingFiles {
+			return convertCellError(ctx, err)
+		}
+		files, err := tree.ListFiles()
+		firstIndex := slices.IndexFunc(files, func(file checkpoint.FileInfo) bool { return file.Path == string(request.Path) })
+		for index := firstIndex + 1; err == nil && index < len(files); index++ {
+			if err = sendNextPath(files[index].Path); err == nil {
+				err = tree.ReadFile(files[index].Path, 0, sendCopy)
+			}
+		}
+		return convertCellError(ctx, err)
 	}
 	if request.ListsEmptyDirectories {
 		paths, err := tree.ListEmptyDirectories()

@@ -325,8 +325,10 @@ type ReadInputRequest struct {
 	Path []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
 	// List the empty directories in place of the files, each with a final "/". An earlier server ignores it.
 	ListsEmptyDirectories bool `protobuf:"varint,6,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// After the file at path, send each file that follows it in the list. An earlier server ignores it.
+	ReadsFollowingFiles bool `protobuf:"varint,7,opt,name=reads_following_files,json=readsFollowingFiles,proto3" json:"reads_following_files,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadInputRequest) Reset() {
@@ -401,10 +403,19 @@ func (x *ReadInputRequest) GetListsEmptyDirectories() bool {
 	return false
 }
 
+func (x *ReadInputRequest) GetReadsFollowingFiles() bool {
+	if x != nil {
+		return x.ReadsFollowingFiles
+	}
+	return false
+}
+
 type ReadInputResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A part of the content, or in a list the path of one file.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// With reads_following_files, in place of data: the file has ended, and the one at this path follows.
+	NextPath      []byte `protobuf:"bytes,2,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +457,13 @@ func (x *ReadInputResponse) GetData() []byte {
 	return nil
 }
 
+func (x *ReadInputResponse) GetNextPath() []byte {
+	if x != nil {
+		return x.NextPath
+	}
+	return nil
+}
+
 var File_agent_agentpb_input_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_input_proto_rawDesc = "" +
@@ -473,7 +491,7 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\foutput_relay\x18\x14 \x01(\v2\x1d.umbra.agent.ReadInputRequestR\voutputRelay\";\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd6\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8a\x02\n" +
 	"\x10ReadInputRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x04task\x18\x02 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
@@ -481,9 +499,11 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"inputIndex\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x126\n" +
-	"\x17lists_empty_directories\x18\x06 \x01(\bR\x15listsEmptyDirectories\"'\n" +
+	"\x17lists_empty_directories\x18\x06 \x01(\bR\x15listsEmptyDirectories\x122\n" +
+	"\x15reads_following_files\x18\a \x01(\bR\x13readsFollowingFiles\"D\n" +
 	"\x11ReadInputResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
+	"\tnext_path\x18\x02 \x01(\fR\bnextPath2\xb1\x01\n" +
 	"\fInputService\x12S\n" +
 	"\fLocateInputs\x12 .umbra.agent.LocateInputsRequest\x1a!.umbra.agent.LocateInputsResponse\x12L\n" +
 	"\tReadInput\x12\x1d.umbra.agent.ReadInputRequest\x1a\x1e.umbra.agent.ReadInputResponse0\x01B8Z6github.com/kobalt-orbital/umbra/internal/agent/agentpbb\x06proto3"

@@ -26,8 +26,8 @@ func TestServerRelaysOutputsToTheCellOfTheirConsumer(t *testing.T) {
 	if reason := require.Value(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p0-c0"})).Cell.ExecUnavailable; reason != "" {
 		sandboxtest.SkipIfUnavailable(t, errors.New(reason))
 	}
-	producer, consumer := newSpec("printf 0123 > result"), newSpec("sleep 3600")
-	producer.Group, producer.OutputPaths = "group", []string{"result"}
+	producer, consumer := newSpec("printf 0123 > result; printf 45 > summary"), newSpec("sleep 3600")
+	producer.Group, producer.OutputPaths = "group", []string{"result", "summary"}
 	consumer.Group, consumer.Inputs, consumer.Cells = "group", []*umbrav1.Input{{Task: "producer"}}, []string{"p0-c0"}
 	c.runTask(t, "producer", producer, "")
 	require.WaitUntil(t, "the consumer runs", func() bool {
@@ -37,9 +37,10 @@ func TestServerRelaysOutputsToTheCellOfTheirConsumer(t *testing.T) {
 	credentials := require.Value(pki.LoadCredentials(arguments[slices.Index(arguments, "--credentials-dir")+1]))
 	connection := require.Value(enroll.DialServer(credentials.Bundle().ServerAddresses[0], credentials, pki.ExpectRole(pki.RoleServer), new(net.Dialer).DialContext))
 	defer connection.Close()
-	readParts := func(path string, offset int64) (parts []string) {
+	readParts := func(path string, offset int64, readsFollowingFiles bool) (parts []string) {
 		stream := require.Value(agentpb.NewInputServiceClient(connection).ReadInput(ctx, &agentpb.ReadInputRequest{
 			Cell: "p0-c0", Task: &ledgerpb.TaskKey{Tenant: clustertest.TenantName, RequestId: "consumer"}, Path: []byte(path), Offset: offset,
+			ReadsFollowingFiles: readsFollowingFiles,
 		}))
 		for {
 			response, err := stream.Recv()
@@ -47,12 +48,15 @@ func TestServerRelaysOutputsToTheCellOfTheirConsumer(t *testing.T) {
 				return parts
 			}
 			require.NoError(t, err)
-			parts = append(parts, string(response.Data))
+			parts = append(parts, string(response.Data)+string(response.NextPath))
 		}
 	}
 
 	const path = driver.OutputDirectoryName + "/result"
-	if paths, content := readParts("", 0), readParts(path, 1); !slices.Contains(paths, path) || !slices.Equal(content, []string{"123"}) {
+	if paths, content := readParts("", 0, false), readParts(path, 1, false); !slices.Contains(paths, path) || !slices.Equal(content, []string{"123"}) {
 		t.Errorf("paths = %q, content = %q, expected %s with 123 from offset 1", paths, content, path)
+	}
+	if parts, expected := readParts(path, 0, true), []string{"0123", driver.OutputDirectoryName + "/summary", "45"}; !slices.Equal(parts, expected) {
+		t.Errorf("parts with the following files = %q, expected %q", parts, expected)
 	}
 }
