@@ -5,7 +5,7 @@
 **How it showed.** A job lost its work since its last checkpoint to a window whose task did not start. In one seed the job was in the middle of a move.
 
 **Cause.** The start of a window committed its scheduled evictions first, and checked only afterwards whether the task could start. It cannot if another job still holds some of the memory,
-for example after a cut, or if the shard had no leader until the task was too late.
+for example after a cut, or if the shard had no leader until the task was too late for its deadline or for the next window.
 
 **Fix.** `listDueEvictions` returns no victim in those two cases. The window polls for its vacancy as before, and evicts once that suffices.
 
@@ -17,4 +17,4 @@ for example after a cut, or if the shard had no leader until the task was too la
 and a job that is extended until its eviction repeats the reason `PREEMPTED`. The check now requires the start in the next transaction, and an extension that takes no power away. That left 10 of 6,000 seeds, in about half of which the other job was about to exit.
 After the fix, 3 of 8,000 failed because the check took the end of a job with `forbid_suspension`, at the end of its reservation, for an eviction.
 
-**Leads, from reading.** A window can still evict and then be revoked if it lacks storage, or if it starts so late that its job would hold memory into a later window. The simulation's tasks do not compete for storage, and no seed showed the second case.
+**A lead, from reading.** A window can still evict and then be revoked if it lacks storage, for which the simulation's tasks do not compete.

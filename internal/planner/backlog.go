@@ -329,13 +329,26 @@ func (p *Planner) checkStart(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	return p.checkHostInService(task, cell, cell.isSchedulable || lifecycle.KeepsWindow(cell.Record, task))
 }
 
-// checkStartTime returns why it is too late to start the task's advance reservation. The shard may have had no leader when that began.
-func checkStartTime(now int64, task *ledgerpb.Task) (lifecycle.Cause, bool) {
+// checkStartTime returns why it is too late to start the task's advance reservation, which budget contains. The shard may have had no leader when that began.
+func (p *Planner) checkStartTime(now int64, task *ledgerpb.Task, budget *timeline.Timeline) (lifecycle.Cause, bool) {
 	neededTime, availableTime := timeline.DivideUp(lifecycle.ComputeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now)
 	if neededTime > availableTime {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true
 	}
-	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, now >= lifecycle.GetReservationEnd(task)
+	end, footprint := lifecycle.GetReservationEnd(task), ledger.GetInstanceFootprint(task.Spec)
+	if now >= end {
+		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
+	}
+	if ledger.SumWork(task.Reservation, now, Never) >= lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, p.state.Cell(task.Cell)) {
+		return lifecycle.Cause{}, false
+	}
+	// A job that starts too late to finish in its window holds its memory beyond it.
+	shortfall, _ := budget.FindShortfall(timeline.Grant{Start: end, End: Never, Load: footprint})
+	if !shortfall.IsFound() {
+		// The ledger admits the longer occupation afresh, and another instance may have extended into the window.
+		shortfall, _ = budget.FindConflict(timeline.Grant{Start: max(now, task.Reservation[0].Start), End: end, Load: footprint})
+	}
+	return lifecycle.ToCause(shortfall)
 }
 
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
@@ -346,16 +359,7 @@ func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 		cause, isBlocked = p.checkVacancy(now, task)
 	}
 	if !isBlocked {
-		cause, isBlocked = checkStartTime(now, task)
-	}
-	if !isBlocked && ledger.SumWork(task.Reservation, now, Never) < lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, cell.Cell) {
-		// A job that starts too late to finish in its window holds its memory beyond it.
-		shortfall, _ := cell.Timeline.FindShortfall(timeline.Grant{Start: lifecycle.GetReservationEnd(task), End: Never, Load: ledger.GetInstanceFootprint(task.Spec)})
-		if !shortfall.IsFound() {
-			// The ledger admits the longer occupation afresh, and another instance may have extended into the window.
-			shortfall, _ = cell.Timeline.FindConflict(timeline.Grant{Start: max(now, task.Reservation[0].Start), End: lifecycle.GetReservationEnd(task), Load: ledger.GetInstanceFootprint(task.Spec)})
-		}
-		cause, isBlocked = lifecycle.ToCause(shortfall)
+		cause, isBlocked = p.checkStartTime(now, task, &cell.Timeline)
 	}
 	if isBlocked {
 		p.revokeReservation(now, task, cause)

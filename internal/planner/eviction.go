@@ -270,7 +270,22 @@ func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) []*ledgerpb.T
 			victims = append(victims, p.listDueEvictionsOn(now, task, other, timeline.Load{Storage: missingBytes}, false)...)
 		}
 	}
+	if len(victims) > 0 && p.isTooLateAfterEvictions(now, task, victims) {
+		return nil
+	}
 	return victims
+}
+
+// isTooLateAfterEvictions reports whether checkStartTime would refuse the task once victims, which are new records, have left.
+func (p *Planner) isTooLateAfterEvictions(now int64, task *ledgerpb.Task, victims []*ledgerpb.Task) bool {
+	budget := p.state.Cell(task.Cell).Timeline.Clone()
+	for _, victim := range victims {
+		if old := p.state.Task(victim.Id); old.Cell == task.Cell {
+			budget.RemoveGrant(ledger.GetOccupation(old, old.Cell))
+		}
+	}
+	_, isTooLate := p.checkStartTime(now, task, &budget)
+	return isTooLate
 }
 
 // listDueEvictionsOn is listDueEvictions for one cell, on which the task lacks missing.
@@ -279,9 +294,6 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 		return nil
 	}
 	if _, isBlocked := p.checkStart(task); isBlocked {
-		return nil
-	}
-	if _, isTooLate := checkStartTime(now, task); isTooLate {
 		return nil
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))

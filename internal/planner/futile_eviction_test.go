@@ -39,3 +39,15 @@ func TestWindowThatAnOutageHasOutlastedEvictsNoJob(t *testing.T) {
 	s.expectStatus("other/booking", pb.Status_STATUS_REJECTED)
 	expectEqual(t, "epoch of the job", s.tasks["job"].Epoch, 1)
 }
+
+func TestLateWindowThatWouldOverlapTheNextEvictsNoJob(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 100, 10*minute, hour, asBatch, withMemory(cellMemory/2))
+	windowStart := s.now + minute
+	booking := s.submit("other/booking", 100, 10*second, 2*minute, asCritical, withMemory(cellMemory), startingAt(windowStart))
+	s.submit("other/next", 100, 2*minute, 4*minute, asCritical, withMemory(cellMemory/2), startingAt(booking.Reservation[0].End))
+	s.advance(windowStart - 200 - s.now)
+
+	expectEqual(t, "victims of a punctual start", len(s.planner.listDueEvictions(windowStart, booking)), 1)
+	expectEqual(t, "victims of a late start", len(s.planner.listDueEvictions(windowStart+2*second, booking)), 0)
+}
