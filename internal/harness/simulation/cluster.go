@@ -33,6 +33,8 @@ type cluster struct {
 	disturbedAt      time.Duration
 	// wrongTimeUntil is the time by which the ledger must have recovered from a step of all clocks, or 0.
 	wrongTimeUntil time.Duration
+	// lastClockStep is the last offset that all clocks had together.
+	lastClockStep time.Duration
 }
 
 func newCluster(w *world.World, counters Counters, voterCount int) *cluster {

@@ -241,9 +241,13 @@ func (i *injector) fillDisk(time.Duration) func() {
 
 // jumpClock sets a wall clock wrong. No two wrong clocks agree, since a majority
 // with the same wrong time is, for Umbra, the right time.
-func (i *injector) jumpClock(time.Duration) func() {
+func (i *injector) jumpClock(duration time.Duration) func() {
 	victim := i.drawVictim()
 	victim.clockOffset = world.DrawOne(i.World, time.Hour, -time.Hour, 5*time.Second) * time.Duration(1+slices.Index(i.servers, victim))
+	// A clock that shows the wrong time again restarts the delay of a correction forward.
+	if i.mayTimeBeWrong() && victim.clockOffset < 0 && victim.clockOffset == i.lastClockStep {
+		i.wrongTimeUntil = max(i.wrongTimeUntil, i.Now()+duration+clockRecoveryTimeout)
+	}
 	return func() { victim.clockOffset = i.DrawDuration(-100*time.Millisecond, 100*time.Millisecond) }
 }
 

@@ -89,6 +89,7 @@ func (c *cluster) stepAllClocks(duration time.Duration) func() {
 }
 
 func (c *cluster) stepClocks(step, duration time.Duration) (repair func()) {
+	c.lastClockStep = step
 	c.wrongTimeUntil = max(c.wrongTimeUntil, c.Now()+duration+clockRecoveryTimeout)
 	for _, server := range c.servers {
 		server.clockOffset = step
