@@ -20,15 +20,18 @@ the runner took the agent for running. It now ignores such a listener (`TestExit
 ### Process mode under random faults
 
 b28178c also took process mode out of `TestLongRealProgramsUnderRandomFaults`. It is back as the subtest `process_mode`, with the same faults, load and starts, and the same checks of outputs and history.
-It is weaker than before in two ways. Each start gets one of the five programs, which now run for 28 s instead of 8 s. And the faults must interrupt and restore some task, not one of each program; the fixed runs require that of every task.
+Again every program meets every start, and the faults must interrupt and restore a task of each. That takes five runs, each with one program at a start, in rotation.
+Two differences remain: the programs run for 28 s instead of 8 s, and not beside those without an engine.
 
-All runs had three cores; more were not tried. The last row also passed with seed 2, with 18 further instances, and the table has seed 1.
+All runs had three cores and seed 1; more cores were not tried.
 
 | Programs at each start | Result |
 | --- | --- |
 | 5 | The cores were saturated, and the run timed out with a task still running. |
 | 2 | Right outputs, but the starved servers broke P2 and P4: 11 late publications and 91 overdue tasks. Three programs were never seen to resume. |
-| 1, in two runs | Right outputs and no finding. The 24 tasks had 6 and 8 further instances. In the first run two programs had none, so the requirement now covers them together. |
+| 1, in the five rotations | All 120 tasks had right outputs, and each program had 8 to 14 further instances. Four runs had no finding. |
+
+In the fifth, a publication took 16 s to commit, which gave 2 late publications and 36 overdue tasks. The host had a load average near 270 and was stalling on I/O, but the servers' logs were not kept, so the cause is not established. One repetition had no finding.
 
 ## The audit
 

@@ -110,8 +110,9 @@ type programRun struct {
 	endSeconds  float64
 	// inputDirectory, if set, holds compiledProgram, and selects the programs in process mode in place of the others.
 	inputDirectory string
-	// rotatesPrograms limits each start to one program, in turn.
-	rotatesPrograms bool
+	// rotatesPrograms limits each start to one program, in turn from firstProgramIndex.
+	rotatesPrograms   bool
+	firstProgramIndex int
 }
 
 func (r programRun) listPrograms() []program {
@@ -139,7 +140,7 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 	programs := r.listPrograms()
 	for programIndex, p := range programs {
 		for startIndex, start := range r.starts {
-			if r.rotatesPrograms && startIndex%len(programs) != programIndex {
+			if r.rotatesPrograms && (r.firstProgramIndex+startIndex)%len(programs) != programIndex {
 				continue
 			}
 			submit := newCanary(start.at, start.cell, programStepCount*programStepSeconds)
@@ -275,11 +276,20 @@ func TestLongRealProgramsUnderRandomFaults(t *testing.T) {
 	t.Run("without_engine", func(t *testing.T) { drawProgramRun().compareWithUndisturbedRun(t) })
 	t.Run("process_mode", func(t *testing.T) {
 		acquireSlot(t, getFaultRunSlots())
-		run := drawProgramRun()
-		run.rotatesPrograms = true // Every program at every start would be 120 engines.
-		results := slices.Concat(slices.Collect(maps.Values(run.compareWithHost(t)))...)
-		// Random faults may miss all five tasks of a program.
-		expectInterruption(t, "process mode", true, results)
+		// Every program meets every start, but one run with all of them would have 120 engines.
+		programs, results := listProcessPrograms(), map[string][]*programResult{}
+		for index, first := range programs {
+			t.Run("from_"+first.name, func(t *testing.T) {
+				run := drawProgramRun()
+				run.rotatesPrograms, run.firstProgramIndex = true, index
+				for name, runResults := range run.compareWithHost(t) {
+					results[name] = append(results[name], runResults...)
+				}
+			})
+		}
+		for _, p := range programs {
+			expectInterruption(t, p.name, p.keepsState, results[p.name])
+		}
 	})
 }
 
