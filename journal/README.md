@@ -381,6 +381,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Quotas and shares held back tasks that fit | [bug-quota-rejects-fitting-tasks](bug-quota-rejects-fitting-tasks.md) |
 | A raised safety share rejected waiting tasks | [bug-raised-safety-share](bug-raised-safety-share.md) |
 | A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
+| A forced recovery forked the directory | [bug-recovery-forks-directory](bug-recovery-forks-directory.md) |
+| A recovery of shard 0 made a healthy shard delete tasks | [bug-recovery-reverts-retention](bug-recovery-reverts-retention.md) |
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
 | A refused cancellation took effect later | [bug-refused-cancellation-takes-effect](bug-refused-cancellation-takes-effect.md) |
@@ -405,6 +407,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore waited for a cell that was retired before the backup | [bug-restore-awaits-retired-cell](bug-restore-awaits-retired-cell.md) |
 | A backup from before an upgrade turned a success into a failure | [bug-restore-before-upgrade](bug-restore-before-upgrade.md) |
 | A restore adopted a version whose only cell had died | [bug-restore-adopts-version-of-dead-cell](bug-restore-adopts-version-of-dead-cell.md) |
+| A restore called the holders of outputs safe to switch off | [bug-restore-calls-holder-safe](bug-restore-calls-holder-safe.md) |
 | A restore misjudged cells that had joined or left | [bug-restore-changed-cells](bug-restore-changed-cells.md) |
 | A restore decided from single inventories | [bug-restore-decides-early](bug-restore-decides-early.md) |
 | A restore discarded an acknowledged version that had lost a holder | [bug-restore-discards-acknowledged-version](bug-restore-discards-acknowledged-version.md) |

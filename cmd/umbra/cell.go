@@ -147,7 +147,10 @@ func newCellDrainCommand() *cobra.Command {
 	return command
 }
 
-func isDrained(cell *umbrav1.Cell) bool { return cell.JobCount+cell.CopyCount+cell.MoveCount == 0 }
+// isDrained also accepts an empty cell without blockers, because a server of 0.1.0 does not set SafeToSwitchOff.
+func isDrained(cell *umbrav1.Cell) bool {
+	return cell.SafeToSwitchOff || cell.JobCount+cell.CopyCount+cell.MoveCount == 0 && len(cell.DrainBlockers) == 0
+}
 
 // waitUntilDrained polls the cell, and reports each change and each new blocker on standard error.
 func waitUntilDrained(command *cobra.Command, cluster *connection, cell *umbrav1.Cell) (*umbrav1.Cell, error) {

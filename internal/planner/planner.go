@@ -260,6 +260,9 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_FenceCell:
 		return p.liveness.FenceCell(now, kind.FenceCell)
 	case *ledgerpb.Command_RetireCell:
+		if p.replicas.HoldsListedVersion(kind.RetireCell) {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q holds copies that the restore may adopt; finish the restore first", kind.RetireCell)
+		}
 		return p.liveness.RetireCell(now, kind.RetireCell)
 	case *ledgerpb.Command_FinishRestore:
 		return p.finishRestore(now, kind.FinishRestore)

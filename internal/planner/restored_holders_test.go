@@ -18,3 +18,20 @@ func TestRestoreKeepsOutputsOfACheckpointThatLostOneHolder(t *testing.T) {
 	}
 	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
 }
+
+func TestHolderOfAnUnadoptedVersionCannotBeRetired(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	const holder, empty = "p0-c8", "p0-c9"
+	for _, cell := range []string{holder, empty} {
+		s.publish(cell, 2000)
+		s.register(cell, s.state.Cell(restoredCells[0]).Record.Agent)
+	}
+	s.sendInventory(holder, &pb.InventoryReport{Versions: []*pb.StoredVersion{newStoredCheckpoint(task, 1, 1, 1)}})
+	for _, cell := range []string{holder, empty} {
+		s.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: cell, Draining: true}}})
+	}
+
+	s.expectRefusal(&pb.Command{Kind: &pb.Command_RetireCell{RetireCell: holder}}, pb.Refusal_REFUSAL_WRONG_STATE, "finish the restore")
+	s.execute(&pb.Command{Kind: &pb.Command_RetireCell{RetireCell: empty}})
+	expectEqual(t, "the empty cell exists", s.state.Cell(empty) != nil, false)
+}

@@ -137,6 +137,10 @@ func (s *backupService) FinishRestore(ctx context.Context, request *umbrav1.Fini
 }
 
 func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord, isForced bool) error {
+	// The repair of the pointers is valid for one slot table only.
+	if err := s.supersedeLostCopies(ctx); err != nil {
+		return err
+	}
 	reports, err := s.listRestoreReports(ctx)
 	if err != nil {
 		return err

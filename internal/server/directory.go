@@ -71,6 +71,7 @@ func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 		s.logger.Error("directory refused", "revision", offered.Revision, "error", err)
 		return
 	}
+	adopted = adopted.MergeForkedCopy(s.loadView().Directory)
 	// A revocation takes effect even if the disk fails.
 	if s.saveErr = adopted.Save(s.credentialsDirectory); s.saveErr != nil {
 		s.logger.Error("directory not saved", "revision", offered.Revision, "error", s.saveErr)
@@ -141,6 +142,7 @@ func (s *directoryCache) commitDirectory(ctx context.Context, audit *ledgerpb.Au
 		}
 		base := s.loadView().Directory
 		edited := base.Edit()
+		edited.MarkMergeCommitted()
 		if err := edit(edited); err != nil {
 			return s.commitRefusal(ctx, audit, err)
 		}
@@ -149,6 +151,20 @@ func (s *directoryCache) commitDirectory(ctx context.Context, audit *ledgerpb.Au
 		}
 		if err := edited.Validate(); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		recoveryID, err := s.readPendingRecovery(ctx, base)
+		if err != nil {
+			return err
+		}
+		if recoveryID != 0 {
+			// An automatic change may result from what base lacks, so a newer copy may still replace it.
+			if audit != nil || len(edited.Servers) != len(base.Servers) {
+				if err := s.supersedeLostCopies(ctx); err != nil {
+					return err
+				}
+				continue
+			}
+			edited.MarkFork(recoveryID)
 		}
 		if err := s.storeDirectory(ctx, audit, edited, settingRevision); status.Code(err) != codes.Aborted {
 			return err
@@ -201,6 +217,7 @@ func (s *directoryCache) refreshDirectory(ctx context.Context) {
 	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	if s.reconcileDirectory(readCtx) == nil {
+		s.commitMerge(ctx)
 		return
 	}
 	exchangeCtx, cancel := context.WithTimeout(ctx, peerTimeout)

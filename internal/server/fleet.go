@@ -25,8 +25,8 @@ func (s *fleetService) GetCell(ctx context.Context, request *umbrav1.GetCellRequ
 	if err != nil {
 		return nil, err
 	}
-	cell := convert.SummarizeCell(result.Cells[0], shard, result.Time, true)
-	cell.DrainBlockers = convert.ListDrainBlockers(result.Cells[0].Record, result.Tasks, result.Objects)
+	cell := convert.SummarizeCell(result.Cells[0], shard, result, true)
+	cell.DrainBlockers = convert.ListDrainBlockers(result.Cells[0].Record, result.Tasks, result.Objects, result.Reconciling)
 	return &umbrav1.GetCellResponse{Cell: cell}, nil
 }
 
@@ -70,7 +70,7 @@ func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCells
 	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request,
 		func(shard uint32, page *shardpb.QueryResult) (cells []shardclient.Keyed[*umbrav1.Cell]) {
 			for _, summary := range listOwnedCells(current, shard, page) {
-				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page.Time, false)})
+				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page, false)})
 			}
 			return cells
 		})
@@ -102,7 +102,7 @@ func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1
 	}
 	response := &umbrav1.ListCellsResponse{}
 	for _, summary := range page.Cells {
-		response.Cells = append(response.Cells, convert.SummarizeCell(summary, shard, page.Time, false))
+		response.Cells = append(response.Cells, convert.SummarizeCell(summary, shard, page, false))
 	}
 	position.RecordPage(shard, page)
 	response.NextPageToken, err = position.Encode(1)

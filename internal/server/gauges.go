@@ -82,7 +82,7 @@ func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	var slowedCount, cellRiskWattHours, platformRiskWattHours float64
 	if c.shards.QueryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: true}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
-			cell := convert.SummarizeCell(summary, shard, page.Time, false)
+			cell := convert.SummarizeCell(summary, shard, page, false)
 			stateCounts[cell.State]++
 			slowedCount += float64(cell.SlowedJobCount)
 			cellRiskWattHours += cell.CellRiskWattHours

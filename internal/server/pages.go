@@ -65,7 +65,7 @@ func (s *Server) listCellsByShard(ctx context.Context, request *umbrav1.ListCell
 	}
 	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, current.ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request, func(shard uint32, page *shardpb.QueryResult) int {
 		for _, summary := range listOwnedCells(current, shard, page) {
-			response.Cells = append(response.Cells, convert.SummarizeCell(summary, 0, page.Time, false))
+			response.Cells = append(response.Cells, convert.SummarizeCell(summary, 0, page, false))
 		}
 		return len(page.Cells)
 	})

@@ -22,7 +22,7 @@ func RecoverShard(ctx context.Context, config Config, shardID uint32) error {
 		return err
 	}
 	// The lost transactions may have issued epochs and task IDs, which must not be issued again.
-	return beginNewHistory(ctx, config, shardID)
+	return beginNewHistory(ctx, config, shardID, forcedRecoveryKey)
 }
 
 // forceSoleVoter commits a stopped replica's whole log, and applies it to its store.

@@ -139,8 +139,8 @@ func restoreShard(ctx context.Context, config Config, file *backup.File, shardID
 }
 
 // beginNewHistory makes the store of a stopped replica, which may lack
-// committed transactions, the start of a history with this server as its only voter.
-func beginNewHistory(ctx context.Context, config Config, shardID uint32) error {
+// committed transactions, the start of a history with this server as its only voter. markerKeys is as in shard.Rebase.
+func beginNewHistory(ctx context.Context, config Config, shardID uint32, markerKeys ...string) error {
 	known, err := directory.Load(config.CredentialsDirectory)
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func beginNewHistory(ctx context.Context, config Config, shardID uint32) error {
 	if err != nil {
 		return err
 	}
-	err = shard.Rebase(vfs.Default, path, time.Now().UnixMilli(), platforms)
+	err = shard.Rebase(vfs.Default, path, time.Now().UnixMilli(), platforms, markerKeys...)
 	if err := errors.Join(err, dataLock.Close()); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -37,7 +38,8 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 // Rebase prepares a store that may lack committed transactions to be the start
 // of a new history; see replication.PlanRestore. It erases the log, so the replica
 // must next be opened with ForceRecovery. now is in Unix milliseconds, and platforms are those of the shard.
-func Rebase(fs vfs.FS, directory string, now int64, platforms []string) error {
+// Each of markerKeys becomes a setting whose revision is the first sequence of the new history.
+func Rebase(fs vfs.FS, directory string, now int64, platforms []string, markerKeys ...string) error {
 	if err := fs.RemoveAll(fs.PathJoin(directory, logDirectoryName)); err != nil {
 		return err
 	}
@@ -51,7 +53,12 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string) error {
 			// The store is new. Its first entry follows the membership that Bootstrap writes.
 			position = consensus.Position{Term: 1, Index: 2}
 		}
-		for _, transaction := range replication.PlanRestore(state, now, platforms) {
+		transactions := replication.PlanRestore(state, now, platforms)
+		for _, key := range markerKeys {
+			first := transactions[0]
+			first.Settings = append(first.Settings, &ledgerpb.Setting{Key: key, Value: []byte{1}, Revision: first.Sequence})
+		}
+		for _, transaction := range transactions {
 			changes := []*ledger.Change{state.Load(transaction)}
 			data, _, err := encodeBatch(position.Term, changes, false, false)
 			if err != nil {

@@ -200,6 +200,17 @@ func addHolder(listed *ledgerpb.ListedVersions, task *ledgerpb.Task, version *le
 	return true
 }
 
+// HoldsListedVersion reports whether the inventory of cellName has shown a version that a task may yet adopt.
+func (m *Manager) HoldsListedVersion(cellName string) bool {
+	isHeld := func(version *ledgerpb.ListedVersion) bool {
+		return slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell == cellName })
+	}
+	return slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), func(setting *ledgerpb.Setting) bool {
+		task := m.findListedTask(setting)
+		return task != nil && slices.ContainsFunc(m.listHeldVersions(task, decodeListedVersions(setting)), isHeld)
+	})
+}
+
 // CheckCancellation returns the refusal of a command that could end a task before a cell has listed its data, or nil.
 func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result {
 	if !m.state.IsReconciling() {

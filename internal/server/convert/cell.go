@@ -70,12 +70,14 @@ func ToAPILimits(cell *ledgerpb.Cell) []*umbrav1.TimelineStep {
 	return steps
 }
 
-// SummarizeCell is ToAPICell with the totals, and with the timeline if withTimeline is set.
-func SummarizeCell(summary *shardpb.CellSummary, shard uint32, now int64, withTimeline bool) *umbrav1.Cell {
+// SummarizeCell is ToAPICell with the totals, and with the timeline if withTimeline is set. summary is from page.
+func SummarizeCell(summary *shardpb.CellSummary, shard uint32, page *shardpb.QueryResult, withTimeline bool) *umbrav1.Cell {
+	now := page.Time
 	cell := ToAPICell(summary.Record, shard, now)
 	cell.JobCount, cell.CopyCount, cell.MoveCount = summary.JobCount, summary.ObjectCount, summary.MoveCount
 	cell.MissingCopyCount = summary.MissingCopyCount
-	cell.SafeToSwitchOff = cell.Draining && cell.JobCount+cell.CopyCount+cell.MoveCount == 0
+	// During a reconciliation, the cell may hold versions that CopyCount lacks.
+	cell.SafeToSwitchOff = cell.Draining && !page.Reconciling && cell.JobCount+cell.CopyCount+cell.MoveCount == 0
 	cell.SlowedJobCount = summary.SlowedJobCount
 	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
 	cell.PlatformRiskWattHours = float64(summary.PlatformRiskWork) / microjoulesPerWattHour
@@ -134,11 +136,14 @@ func computeCellState(cell *ledgerpb.Cell) umbrav1.CellState {
 }
 
 // ListDrainBlockers says what an evacuating cell is waiting for, given the tasks and objects that name it.
-func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*ledgerpb.Object) []string {
+func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*ledgerpb.Object, isReconciling bool) []string {
 	if !ledger.IsEvacuating(cell) {
 		return nil
 	}
 	var blockers []string
+	if isReconciling {
+		blockers = append(blockers, "the shard is being restored, and the cell may hold copies that it does not list; run `umbra backup finish`")
+	}
 	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && len(tasks)+len(objects) > 0 {
 		blockers = append(blockers, "the cell's agent is not connected")
 	}

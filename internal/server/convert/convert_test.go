@@ -185,7 +185,7 @@ func TestSafetyShareGetsAllOfALowerLimit(t *testing.T) {
 			Limits:    []*ledgerpb.LimitStep{{Power: 150_000, Heat: 1_900_000}, {Start: 50, Power: 2_000_000, Heat: 1_900_000}},
 		},
 		Timeline: []*shardpb.TimelineStep{{}, {Start: 50, ReservedPower: 100_000}},
-	}, 0, 10, true)
+	}, 0, &shardpb.QueryResult{Time: 10}, true)
 	if !cell.SafetyAlarm || cell.PowerLimitWatts != 150 || cell.ReservedPowerWatts != 150 || cell.ReservedHeatWatts != 200 || cell.Timeline[1].ReservedPowerWatts != 300 {
 		t.Errorf("cell = %v, expected an alarm, 150 W of 150 W reserved now, and 300 W later", cell)
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -38,9 +39,12 @@ func (e *Escrow) CopyPolicy(ctx context.Context, shardCount uint32) error {
 
 func (e *Escrow) copyPolicyTo(ctx context.Context, shards []uint32) error {
 	return shardclient.ForEachShard(uint32(len(shards)), func(index uint32) error {
-		_, err := e.Shards.UpdatePolicy(ctx, shards[index], nil, func(*ledgerpb.Policy) (*ledgerpb.Policy, error) {
-			original, err := e.Shards.ReadPolicy(ctx, 0)
-			policy := proto.CloneOf(original)
+		_, err := e.Shards.UpdatePolicy(ctx, shards[index], nil, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
+			original, err := e.Shards.Query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Policy{Policy: true}})
+			policy := proto.CloneOf(cmp.Or(original.GetPolicy(), &ledgerpb.Policy{}))
+			if original.GetReconciling() {
+				keepLongerRetentions(policy, stored)
+			}
 			if count := len(e.LoadView().Shards); count > 1 {
 				policy.ShardCount = uint32(count)
 			}
@@ -48,6 +52,16 @@ func (e *Escrow) copyPolicyTo(ctx context.Context, shards []uint32) error {
 		})
 		return err
 	})
+}
+
+// keepLongerRetentions raises each retention of policy to that of stored. A recovered shard 0 may have lost the change that set it.
+func keepLongerRetentions(policy, stored *ledgerpb.Policy) {
+	if ledger.GetTaskRetention(stored) > ledger.GetTaskRetention(policy) {
+		policy.TaskRetention = stored.TaskRetention
+	}
+	if cmp.Or(stored.ObjectRetention, ledger.DefaultObjectRetention) > cmp.Or(policy.ObjectRetention, ledger.DefaultObjectRetention) {
+		policy.ObjectRetention = stored.ObjectRetention
+	}
 }
 
 // ChangeDefaultQuota replaces the default quota with the result of edit, on every shard. The caller is within RunChange.

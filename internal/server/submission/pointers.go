@@ -129,6 +129,13 @@ func (r *Router) searchShards(ctx context.Context, current *directory.View, keys
 // RepairEveryPointer restores the pointers to other shards' tasks in the slots that homes have, or are handing over.
 func (r *Router) RepairEveryPointer(ctx context.Context, homes []uint32) error {
 	current := r.LoadView()
+	// A server that starts later may have a slot table from the lost history, for which no pointer is repaired.
+	if err := r.ForEach(current.ShardCount, func(shard uint32) error {
+		_, err := r.queryBehindFence(ctx, shard, current.SlotTableVersion, &shardpb.Query{})
+		return err
+	}); err != nil {
+		return err
+	}
 	return r.importFromEveryShard(ctx, current, func(source uint32) *shardpb.Query {
 		slots := &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}
 		for index, home := range current.Slots {
