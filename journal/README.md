@@ -341,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
 | A held clock step stalled its shard, or was followed too early | [bug-held-clock-step](bug-held-clock-step.md) |
 | Restarts in turn lost a held clock step | [bug-restarts-lose-held-clock-step](bug-restarts-lose-held-clock-step.md) |
+| Interruptions used up the restarts for a nearly full disk | [bug-restarts-share-one-count](bug-restarts-share-one-count.md) |
 | Task files were misread without a message | [bug-misread-task-files](bug-misread-task-files.md) |
 | No copy counted as missing while a disk was being replaced | [bug-missing-copy-count](bug-missing-copy-count.md) |
 | A move changed the inode numbers of a job's files | [bug-move-changes-inodes](bug-move-changes-inodes.md) |
@@ -375,6 +376,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A publication to several shards gave a wrong answer | [bug-publication-across-shards](bug-publication-across-shards.md) |
 | A forked Python client returned another process's task | [bug-python-fork](bug-python-fork.md) |
 | A Python spec did not keep its arguments | [bug-python-spec-arguments](bug-python-spec-arguments.md) |
+| A Python watch dropped the later parts of a large commit | [bug-python-watch-drops-commit-parts](bug-python-watch-drops-commit-parts.md) |
 | Sockets in flight escaped the memory limit | [bug-queued-socket-memory](bug-queued-socket-memory.md) |
 | A quota preemption erased a scheduled eviction | [bug-quota-preemption-erases-eviction](bug-quota-preemption-erases-eviction.md) |
 | A quota preemption fenced a job without its stop signal | [bug-quota-preemption-skips-save](bug-quota-preemption-skips-save.md) |
@@ -386,6 +388,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |
 | A refused cancellation took effect later | [bug-refused-cancellation-takes-effect](bug-refused-cancellation-takes-effect.md) |
+| The adapter never published the cut of a refused entry | [bug-refused-entry-hides-cut](bug-refused-entry-hides-cut.md) |
 | A repeated submission blocked the deletion of an artifact | [bug-repeated-submission-blocks-deletion](bug-repeated-submission-blocks-deletion.md) |
 | The successor of a replaced publisher could be locked out | [bug-replaced-publisher-locked-out](bug-replaced-publisher-locked-out.md) |
 | Replicas kept different tasks after a change of the retention | [bug-replicas-expire-differently](bug-replicas-expire-differently.md) |
@@ -479,6 +482,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stalled backup blocked its replica's store | [bug-stalled-backup-blocks-store](bug-stalled-backup-blocks-store.md) |
 | An instance that had not started never left a cell without a sensor | [bug-starting-instance-cannot-move](bug-starting-instance-cannot-move.md) |
 | A move that began as a job started sent it no stop signal | [bug-stop-signal-lost-at-start](bug-stop-signal-lost-at-start.md) |
+| Stopping a cell erased its safety share | [bug-stopped-cell-erases-safety-share](bug-stopped-cell-erases-safety-share.md) |
 | A stopped child killed its job in process mode | [bug-stopped-child-hangs-up-job](bug-stopped-child-hangs-up-job.md) |
 | Unpacked inputs blocked tasks or overcommitted a cell | [bug-storage-of-unpacked-inputs](bug-storage-of-unpacked-inputs.md) |
 | A rotation or a removal locked nodes out | [bug-stranded-nodes](bug-stranded-nodes.md) |

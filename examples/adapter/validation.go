@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	maxWatts         = 100_000
-	maxForecastSteps = 1024
+	maxWatts                  = 100_000
+	maxForecastSteps          = 1024
+	maxBackplaneBitsPerSecond = 1e13
 )
 
 // completeCells returns one entry for each cell of cells or superseded, sorted by name, so that the servers and the agents get the same
@@ -46,7 +47,8 @@ func hasValidValues(cell *umbrav1.CellTelemetry) bool {
 		values = append(values, step.PowerLimitWatts, step.HeatLimitWatts)
 	}
 	// With a NaN, both bounds are NaN and fail their comparison.
-	return slices.Min(values) >= 0 && slices.Max(values) <= maxWatts && cell.BackplaneBitsPerSecond >= 0 && len(cell.Forecast) <= maxForecastSteps
+	return slices.Min(values) >= 0 && slices.Max(values) <= maxWatts && len(cell.Forecast) <= maxForecastSteps &&
+		cell.BackplaneBitsPerSecond >= 0 && cell.BackplaneBitsPerSecond <= maxBackplaneBitsPerSecond
 }
 
 // newStoppedCell returns telemetry that leaves the jobs of cell nothing. The servers keep the ratings that it omits.

@@ -45,6 +45,47 @@ func TestBadValueHidesNoCut(t *testing.T) {
 	}
 }
 
+func TestExcessiveBackplaneRateStopsItsCell(t *testing.T) {
+	cells := completeCells([]*umbrav1.CellTelemetry{{Cell: "a", PowerLimitWatts: 600, BackplaneBitsPerSecond: 1 << 62}}, nil)
+
+	if limit := cells[0].PowerLimitWatts; limit != 0 {
+		t.Errorf("limit = %v W, expected 0", limit)
+	}
+}
+
+// platformServer has one cell, and refuses it on any platform but p0.
+type platformServer struct{ limitWatts float64 }
+
+func (s *platformServer) PublishTelemetry(_ context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
+	if request.Cells[0].Platform != "p0" {
+		return nil, status.Error(codes.FailedPrecondition, "the cell belongs to platform p0")
+	}
+	s.limitWatts = request.Cells[0].PowerLimitWatts
+	return &umbrav1.PublishTelemetryResponse{}, nil
+}
+
+func TestWrongPlatformHidesNoCut(t *testing.T) {
+	latest := newLatestTelemetry()
+	writeCells := startPolling(t, latest)
+	var server platformServer
+	var publisher sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	publisher.Go(func() { publishVersions(ctx, &server, latest) })
+
+	for _, cell := range []string{`{"cell": "a", "platform": "p0", "powerLimitWatts": 2000}`, `{"cell": "a", "platform": "p1", "powerLimitWatts": 600}`} {
+		sequence := writeCells(cell).Sequence
+		require.WaitUntil(t, "the server has answered", func() bool { return latest.publishedSequence.Load() >= sequence })
+	}
+	cancel()
+	publisher.Wait()
+
+	var err error
+	if server.limitWatts > 600 {
+		err = fmt.Errorf("published limit = %v W, expected at most 600", server.limitWatts)
+	}
+	require.ExpectedFailure(t, "wrong-platform-hides-cut", err)
+}
+
 // strictServer refuses a whole request if one of its cells has no name.
 type strictServer struct{ publishedCells []string }
 

@@ -51,6 +51,21 @@ func TestUnchargedRestartsAreBoundedBackOffAndChangeCells(t *testing.T) {
 	}
 }
 
+func TestEachKindOfUnchargedRestartHasItsOwnLimit(t *testing.T) {
+	for isInterruptedFirst, firstCount := range map[bool]int{true: maxInterruptedRestarts, false: maxSuspectedRestarts} {
+		s, exitCount := newTestShard(t, 2, 2), 0
+		s.submit("job", 100, second, hour, withSmallState)
+		instances, _ := s.repeatExit("job", func() *pb.ExitReport {
+			if exitCount++; exitCount <= firstCount == isInterruptedFirst {
+				return &pb.ExitReport{ExitCode: 2, Interrupted: true}
+			}
+			return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"}
+		})
+		s.expectStatus("job", pb.Status_STATUS_FAILED)
+		expectEqual(t, "instance count", len(instances), maxInterruptedRestarts+maxSuspectedRestarts+1)
+	}
+}
+
 func TestOnlyCellTakesRestartAfterAvoidance(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("job", 100, second, 20*second, withSmallState)

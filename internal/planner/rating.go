@@ -164,10 +164,17 @@ func getLowestSafety(telemetry *ledgerpb.Telemetry) timeline.Load {
 func addExtraSafety(telemetry, previous *ledgerpb.Telemetry) *ledgerpb.Telemetry {
 	lowest := getLowestSafety(previous)
 	hasSameRatings := previous != nil && telemetry.RatedPower == previous.RatedPower && telemetry.RatedHeat == previous.RatedHeat
-	if !hasSameRatings || getLowestSafety(telemetry).FitsIn(lowest) {
+	if !hasSameRatings {
+		return telemetry
+	}
+	// A publisher that stops a cell with limits of zero need not know its share.
+	if telemetry.PowerLimit > 0 || telemetry.HeatLimit > 0 {
+		lowest.Power, lowest.Heat = min(lowest.Power, telemetry.SafetyPower), min(lowest.Heat, telemetry.SafetyHeat)
+	}
+	if lowest == getLowestSafety(telemetry) {
 		return telemetry
 	}
 	telemetry = proto.CloneOf(telemetry)
-	telemetry.ExtraSafetyPower, telemetry.ExtraSafetyHeat = max(0, telemetry.SafetyPower-lowest.Power), max(0, telemetry.SafetyHeat-lowest.Heat)
+	telemetry.ExtraSafetyPower, telemetry.ExtraSafetyHeat = telemetry.SafetyPower-lowest.Power, telemetry.SafetyHeat-lowest.Heat
 	return telemetry
 }

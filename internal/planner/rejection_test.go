@@ -50,6 +50,18 @@ func TestPlanResolvesDependencies(t *testing.T) {
 	}
 }
 
+func TestStoppedCellKeepsItsLowestSafetyShare(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	publication := s.newPublication("p0-c0", 0)
+	publication.Telemetry = &pb.Telemetry{Sequence: publication.Telemetry.Sequence, ValidUntil: publication.Telemetry.ValidUntil}
+	s.execute(newPublishCommand(publication))
+	s.publish("p0-c0", 2000)
+
+	s.submit("task", 1850, second, hour)
+
+	s.expectStatus("task", pb.Status_STATUS_REJECTED)
+}
+
 func TestRaisedSafetyShareRejectsNoWaitingTask(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("task", 1000, second, hour, startingAt(s.now+minute))

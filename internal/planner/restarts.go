@@ -35,18 +35,22 @@ const (
 // planRestart sets the next restart of task, a new record whose instance has sent report.
 // It reports whether the exit is no fault of the job, and the task has such a restart left.
 func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
-	count, slack := task.Restart.GetCount(), computeRestartSlack(now, task)
+	count, suspectedCount, slack := task.Restart.GetCount(), task.Restart.GetSuspectedCount(), computeRestartSlack(now, task)
 	switch {
 	case !report.Interrupted:
+		if !p.committer.HasVersion3() {
+			suspectedCount = count
+		}
 		// A task that could not run again fails with this instance's exit code and logs.
-		if report.SuspectedCellFault == "" || count >= maxSuspectedRestarts || slack <= 0 {
+		if report.SuspectedCellFault == "" || suspectedCount >= maxSuspectedRestarts || slack <= 0 {
 			return false
 		}
+		suspectedCount++
 	case report.WasSignalled:
 		return true
 	case now-task.Restart.GetNotBefore() >= restartResetDelay:
-		count = 0
-	case count >= maxInterruptedRestarts:
+		count, suspectedCount = 0, 0
+	case count-suspectedCount >= maxInterruptedRestarts:
 		return false
 	}
 	notBefore := now + max(0, min(firstRestartDelay<<count, maxRestartDelay, slack/4))
@@ -58,6 +62,9 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 	task.Restart = &ledgerpb.Restart{
 		Count: count + 1, NotBefore: notBefore, Cell: task.Cell, AvoidUntil: notBefore + max(0, min(avoidanceDuration, slack/4)),
 		FailedCells: failedCells,
+	}
+	if p.committer.HasVersion3() {
+		task.Restart.SuspectedCount = suspectedCount
 	}
 	return true
 }
@@ -82,7 +89,8 @@ func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 		duration = repeatedAvoidanceDuration
 	}
 	task.Restart = &ledgerpb.Restart{
-		Count: previous.GetCount(), NotBefore: previous.GetNotBefore(), Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
+		Count: previous.GetCount(), SuspectedCount: previous.GetSuspectedCount(), NotBefore: previous.GetNotBefore(),
+		Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
 	}
 	if p.committer.HasVersion3() {
 		task.Restart.FailedCells = failedCells[firstIndex:]

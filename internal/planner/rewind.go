@@ -42,7 +42,7 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	task.Reservation = nil
 	task.Move = nil
 	if restart := old.Restart; restart != nil {
-		task.Restart = &ledgerpb.Restart{Count: restart.Count, NotBefore: min(restart.NotBefore, now)}
+		task.Restart = &ledgerpb.Restart{Count: restart.Count, SuspectedCount: restart.SuspectedCount, NotBefore: min(restart.NotBefore, now)}
 	}
 	if old.Recovery.GetWaitUntil() != 0 {
 		lifecycle.EditRecovery(task).WaitUntil = 0

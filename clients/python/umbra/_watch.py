@@ -12,7 +12,7 @@ from umbra._transport import Transport
 WATCH_SILENCE_SECONDS = 3
 
 Position = tuple[int, int]
-"""The sequence of a commit in its shard, and the index of a task in that commit."""
+"""The sequence of a commit in its shard, and the index of a task in one response's part of that commit."""
 
 
 class Watch:
@@ -61,8 +61,13 @@ class Watch:
     def _advance_cursor(self) -> None:
         if not self._pending:
             self._server_cursor, sequences = self._response["cursor"], self._response["sequences"]
+            covered_sequences = [int(sequence) for sequence in sequences]
+            # The cursor also covers the received part of a large commit, whose next part counts from index 0.
+            for commit in self._response.get("commits", []):
+                shard = commit.get("shard", 0)
+                covered_sequences[shard] = max(covered_sequences[shard], int(commit["sequence"]))
             self._positions = {
-                shard: position for shard, position in self._positions.items() if position[0] > int(sequences[shard])
+                shard: position for shard, position in self._positions.items() if position[0] > covered_sequences[shard]
             }
 
     def _take_change(self) -> Task:

@@ -2152,9 +2152,11 @@ type Restart struct {
 	Cell       string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	AvoidUntil int64  `protobuf:"varint,4,opt,name=avoid_until,json=avoidUntil,proto3" json:"avoid_until,omitempty"`
 	// The cells of the latest failed attempts, which the task avoids for as long. Empty before version 3 of the directory.
-	FailedCells   []string `protobuf:"bytes,5,rep,name=failed_cells,json=failedCells,proto3" json:"failed_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailedCells []string `protobuf:"bytes,5,rep,name=failed_cells,json=failedCells,proto3" json:"failed_cells,omitempty"`
+	// The part of count that followed a suspected fault. 0 before version 3 of the directory.
+	SuspectedCount uint32 `protobuf:"varint,6,opt,name=suspected_count,json=suspectedCount,proto3" json:"suspected_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
@@ -2220,6 +2222,13 @@ func (x *Restart) GetFailedCells() []string {
 		return x.FailedCells
 	}
 	return nil
+}
+
+func (x *Restart) GetSuspectedCount() uint32 {
+	if x != nil {
+		return x.SuspectedCount
+	}
+	return 0
 }
 
 // Decision is the committed answer. Quantities are in the units of this file.
@@ -3752,7 +3761,7 @@ type Telemetry struct {
 	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
 	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
-	// By how much safety_power and safety_heat exceed their lowest values under the present ratings.
+	// By how much safety_power and safety_heat exceed their lowest values under the present ratings. Negative only with limits of zero.
 	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
 	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
 	// The publishers that have lost the cell and may take it back.
@@ -4763,7 +4772,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12#\n" +
 	"\rsystem_digest\x18\x03 \x01(\x06R\fsystemDigest\x12!\n" +
 	"\fcpu_features\x18\x04 \x03(\tR\vcpuFeatures\x12 \n" +
-	"\vexecutables\x18\x05 \x03(\x06R\vexecutables\"\x96\x01\n" +
+	"\vexecutables\x18\x05 \x03(\x06R\vexecutables\"\xbf\x01\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -4771,7 +4780,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
 	"avoidUntil\x12!\n" +
-	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\"\xbc\x05\n" +
+	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\x12'\n" +
+	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\xbc\x05\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +

@@ -1832,6 +1832,11 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.FailedCells) > 0 {
 		for iNdEx := len(m.FailedCells) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FailedCells[iNdEx])
@@ -4608,6 +4613,9 @@ func (m *Restart) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SuspectedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspectedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10347,6 +10355,25 @@ func (m *Restart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailedCells = append(m.FailedCells, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedCount", wireType)
+			}
+			m.SuspectedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
