@@ -275,6 +275,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A batch task that did not start idled an overrunning job | [bug-batch-waiter-idles-overrun](bug-batch-waiter-idles-overrun.md) |
 | A distant window took the quota of a suspendable overrunning job | [bug-distant-window-takes-quota-at-extension-end](bug-distant-window-takes-quota-at-extension-end.md) |
 | A job that lost an overrun preempted nothing on other cells | [bug-overrun-hides-preemption](bug-overrun-hides-preemption.md) |
+| An overrunning job kept a waiter from reserving, and tasks were rejected | [bug-unreserved-waiter-is-rejected](bug-unreserved-waiter-is-rejected.md) |
+| A critical job that lost its overrun evicted a job too late to finish | [bug-last-window-eviction-is-futile](bug-last-window-eviction-is-futile.md) |
 | A job that lost an overrun stopped a job whose overrun began | [bug-lost-overrun-stops-beginning-overrun](bug-lost-overrun-stops-beginning-overrun.md) |
 | An overrunning job restarted every second before its eviction | [bug-overrun-restarts-before-eviction](bug-overrun-restarts-before-eviction.md) |
 | The quota of an overrun went to a stopped job, and not to its claimant | [bug-overrun-claim-feeds-stopped-job](bug-overrun-claim-feeds-stopped-job.md) |

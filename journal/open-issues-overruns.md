@@ -1,9 +1,10 @@
 # Known issues of overruns that stay open
 
-Tests of the fixes for other overrun bugs showed both, in the planner alone.
-Their fixes were not reached: each needs a new stored field. The causes come from reading the code.
+Independent tests of overruns, and the planner's tests of other fixes, showed these.
+A fix was not reached unless the row names an attempt. The causes come from reading the code.
 
 | Issue | Symptom | Cause | Proposed fix | Test |
 | --- | --- | --- | --- | --- |
-| `distant-window-takes-quota-of-overrun` | A job is suspended for a window 10 minutes ahead on another shard. [On one shard](bug-distant-window-takes-quota-at-extension-end.md) that is fixed for a job that can run and a waiter that may take quota. | The escrow withholds the share for any waiter, to keep the order of priorities, and `mustOfferQuota` then ends the extension. | Tell the shard whether the waiter can claim the quota later, and extend if so. | `quota.TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard` |
+| `distant-window-takes-quota-of-overrun` | A job is suspended for a window 10 minutes ahead. | `mustOfferQuota` ends the extension for any waiter, also of another shard, and its window then holds the quota. | [One attempt failed](bug-distant-window-takes-quota-at-extension-end.md). Let the waiter reserve, and let overruns use that quota until its window. | `TestSuspendableOverrunKeepsItsQuotaFromADistantWindow`, `quota.TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard` |
+| `overrun-hides-preemption` | A critical job that lost an overrun is rejected although it could drop a batch job. | After a veto, `nominateOtherPreemption` only postpones, and only in the last window. | [Evicting in that window failed](bug-last-window-eviction-is-futile.md). Store the lost run time, and preempt early enough for it. | `TestCriticalJobThatLostItsOverrunEvictsOnAnotherCell` |
 | `lost-overrun-repeats-postponement` | A job of 2 s started 36 times in 2 minutes, and was rejected. | It postpones a job for its duration only, so that job stops each of its overruns. | Count the lost overruns, and preempt nothing after a few. A second run may be faster, so one loss proves nothing. | `TestJobThatLostItsOverrunDoesNotRepeatAPostponement` |

@@ -454,9 +454,6 @@ func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
 		return
 	}
 	nominee := p.nominateTask(now, old, w.owner)
-	if p.resumeOverrunsBeforeWindow(now, old, w.owner, &nominee) {
-		nominee = p.nominateTask(now, old, w.owner)
-	}
 	if nominee.cell != nil {
 		task := lifecycle.CopyTask(old)
 		p.commitRetry(now, w, old, append(p.applyNomination(now, task, &nominee), task)...)

@@ -49,14 +49,11 @@ func (p *Planner) nominateOtherCell(now int64, task *ledgerpb.Task, excludedCell
 }
 
 // nominateOtherPreemption is nominateOtherCell for load that other tasks hold outside excludedNames.
-// Only a critical task evicts, since the overrun that it spares would otherwise displace its victim.
+// It evicts nothing, since the last window is shorter than the run time that the job has already needed.
 func (p *Planner) nominateOtherPreemption(now int64, task *ledgerpb.Task, excludedNames []string) nomination {
 	rank := p.classifyTask(task, p.getTenant(task.Tenant))
 	for range preemptionProbeCount {
 		plan := p.findPreemptionPlan(now, task, now, rank, preemptByDelay, excludedNames...)
-		if plan == nil && rank == classCritical {
-			plan = p.findPreemptionPlan(now, task, now, rank, preemptByEviction, excludedNames...)
-		}
 		if plan == nil {
 			break
 		}

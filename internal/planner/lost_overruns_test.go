@@ -148,23 +148,27 @@ func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
 	s.expectFirstInstanceRunning("filler")
 }
 
-func TestJobThatLostItsOverrunEvictsOnlyIfCritical(t *testing.T) {
-	for priority, status := range map[umbrav1.Priority]pb.Status{
-		umbrav1.Priority_PRIORITY_STANDARD: pb.Status_STATUS_REJECTED,
-		umbrav1.Priority_PRIORITY_CRITICAL: pb.Status_STATUS_SUCCEEDED,
-	} {
+func TestJobThatLostItsOverrunEvictsNothingInItsLastWindow(t *testing.T) {
+	for _, priority := range []umbrav1.Priority{umbrav1.Priority_PRIORITY_STANDARD, umbrav1.Priority_PRIORITY_CRITICAL} {
 		t.Run(priority.String(), func(t *testing.T) {
-			s := newTestShard(t, 2, 1)
-			s.submit("filler", 1000, 10*minute, 10*minute+second, asBatch, onPlatform("p1"))
-			s.loseOverrun()
-			s.execute(newUpdateCommand("job", &pb.Amendment{Priority: priority}))
+			s := newShardWithBlockedLostOverrun(t, priority)
 
 			s.advanceEndless("batch", 2*minute)
 
-			s.expectStatus("job", status)
+			s.expectStatus("job", pb.Status_STATUS_REJECTED)
 			s.expectFirstInstanceRunning("batch")
+			s.expectFirstInstanceRunning("filler")
 		})
 	}
+}
+
+// newShardWithBlockedLostOverrun is loseOverrun for a job of priority, whose other cell runs "filler" without slack.
+func newShardWithBlockedLostOverrun(t *testing.T, priority umbrav1.Priority) *testShard {
+	s := newTestShard(t, 2, 1)
+	s.submit("filler", 1000, 10*minute, 10*minute+second, asBatch, onPlatform("p1"))
+	s.loseOverrun()
+	s.execute(newUpdateCommand("job", &pb.Amendment{Priority: priority}))
+	return s
 }
 
 func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestJobThatLostItsOverrunDoesNotRepeatAPostponement(t *testing.T) {
@@ -20,4 +22,16 @@ func TestJobThatLostItsOverrunDoesNotRepeatAPostponement(t *testing.T) {
 		violation = fmt.Errorf("the job has epoch=%d, expected at most 5 instances", epoch)
 	}
 	require.ExpectedFailure(t, "lost-overrun-repeats-postponement", violation)
+}
+
+func TestCriticalJobThatLostItsOverrunEvictsOnAnotherCell(t *testing.T) {
+	s := newShardWithBlockedLostOverrun(t, umbrav1.Priority_PRIORITY_CRITICAL)
+
+	s.advanceEndless("batch", 2*minute)
+
+	var violation error
+	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		violation = fmt.Errorf("the job has status=%v, expected it to evict the filler and succeed", status)
+	}
+	require.ExpectedFailure(t, "overrun-hides-preemption", violation)
 }

@@ -10,8 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// An overrunning job yields its quota only to a task that is about to start. A suspended one holds
-// no quota, so it resumes as soon as its tenant's waiters have searched, and before one reserves a distant window.
+// A suspended overrunning job holds no quota, and resumes as soon as its tenant's waiters have searched.
 
 // countSuspendedOverrun observes that task is added or removed, as sign is 1 or -1.
 func (t *tenant) countSuspendedOverrun(task *ledgerpb.Task, sign int64) {
@@ -56,16 +55,4 @@ func (p *Planner) scheduleOverrunResumption(now int64, owner *tenant) {
 	for _, task := range p.listResumableOverruns(now, owner) {
 		p.fleet.markChanged(p.fleet.cells.Get(task.Cell))
 	}
-}
-
-// resumeOverrunsBeforeWindow resumes the overruns of owner if task can still take their quota
-// when the window of nominee is near. It reports whether any has resumed, which makes nominee obsolete.
-func (p *Planner) resumeOverrunsBeforeWindow(now int64, task *ledgerpb.Task, owner *tenant, nominee *nomination) (hasResumed bool) {
-	if owner.suspendedOverrunIDs == nil || nominee.cell == nil || computeQuotaYieldTime(now, task, nominee, quotaYield{}) <= now || !p.mayTakeQuota(now, task, owner) {
-		return false
-	}
-	for _, overrun := range p.listResumableOverruns(now, owner) {
-		hasResumed = p.resumeOverrun(now, p.state.Task(overrun.Id)) || hasResumed
-	}
-	return hasResumed
 }

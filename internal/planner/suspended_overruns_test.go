@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -41,13 +42,15 @@ func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
 				suspendJob(s)
 
 				s.advanceEndless("job", minute)
-				expectEqual(t, "power of the job", s.sumPower("job"), 800)
+				power := s.sumPower("job")
 				s.advanceEndless("job", 9*minute+second)
 
 				s.expectStatus("waiter", pb.Status_STATUS_STARTED)
-				if runTime := ledger.EstimateWorkDone(s.tasks["job"], s.now) / (800 * watt); runTime < 10*minute+5*second {
-					t.Errorf("the job has run for %d ms, expected at least 605 s", runTime)
+				var violation error
+				if runTime := ledger.EstimateWorkDone(s.tasks["job"], s.now) / (800 * watt); power != 800 || runTime < 10*minute+5*second {
+					violation = fmt.Errorf("the job had power=%d W and has run for %d ms, expected 800 W and at least 605 s", power, runTime)
 				}
+				require.ExpectedFailure(t, "distant-window-takes-quota-of-overrun", violation)
 			})
 		}
 	}
@@ -73,8 +76,34 @@ func TestBatchTaskDoesNotOvertakeAWaiterWithADistantWindow(t *testing.T) {
 	s.submit("late", 800, hour, 3*hour, asBatch, onPlatform("p2"))
 
 	s.advanceEndless("job", minute)
-	expectEqual(t, "power of the job", s.sumPower("job"), 800)
+	s.expectStatus("early", pb.Status_STATUS_PENDING)
+	s.expectStatus("late", pb.Status_STATUS_PENDING)
 	s.advanceEndless("job", 9*minute)
 
 	s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestOverrunDoesNotExposeAWaiterToLaterTasks(t *testing.T) {
+	for name, submitLater := range map[string]func(*testShard){
+		"same quota": func(s *testShard) { s.submit("later", 800, 100*second, hour, onPlatform("p2")) },
+		"same cell": func(s *testShard) {
+			s.submit("other/later", 1500, minute, 10*minute, withoutSuspension, onPlatform("p1"))
+		},
+		"small batch task": func(s *testShard) {
+			s.submit("later", 100, 2*second, 15*second, asBatch, onPlatform("p2"))
+			s.expectStatus("later", pb.Status_STATUS_STARTED)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShardWithOverrun(t, 5*second)
+			s.submit("other/filler", 1500, 30*second, 31*second, withoutSuspension, onPlatform("p1"))
+			s.submit("waiter", 800, 5*second, 50*second, onPlatform("p1"))
+			s.advanceEndless("job", 10*second)
+
+			submitLater(s)
+			s.advanceEndless("job", 40*second)
+
+			s.expectStatus("waiter", pb.Status_STATUS_SUCCEEDED)
+		})
+	}
 }
