@@ -21,6 +21,14 @@ func (c *cell) getLogDirectory(id checkpoint.ObjectID, epoch uint64) string {
 	return c.store.GetLogDirectory(id)
 }
 
+// keepLogs stores the logs in directory. Without their markers it stores none, since a reader would take a restored prefix for a whole log.
+func (c *cell) keepLogs(id checkpoint.ObjectID, directory string) error {
+	if err := joblog.MarkRestored(directory, c.store.GetLogDirectory(id)); err != nil {
+		return err
+	}
+	return c.store.KeepLogs(id, directory)
+}
+
 // keepOrphanedLogs moves the logs in the directory of an instance that ended with the previous
 // process into the store. They are deleted from there unless the schedule names them.
 func (c *cell) keepOrphanedLogs(directory string) {
@@ -30,7 +38,7 @@ func (c *cell) keepOrphanedLogs(directory string) {
 	if _, err := os.Stat(job.ScratchDirectory); err != nil || parseErr != nil {
 		return
 	}
-	if err := errors.Join(joblog.MarkCrash(getLogDirectory(job)), c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job))); err != nil {
+	if err := errors.Join(joblog.MarkCrash(getLogDirectory(job)), c.keepLogs(checkpoint.ObjectID(id), getLogDirectory(job))); err != nil {
 		c.agent.Logger.Warn("keep logs", "cell", c.name, "id", id, "error", err)
 	}
 }

@@ -219,7 +219,7 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 	w.staging.Release()
 	removeExitRecord(w.directory)
 	if keepsLogs {
-		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
+		err = c.keepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}
 	c.applyInput(func(int64) { delete(c.workspaces, w.taskID) })
 	return errors.Join(err, filetree.Remove(w.directory))

@@ -28,6 +28,8 @@ const (
 	logPollInterval  = 100 * time.Millisecond
 	logPollsPerQuery = 5
 	logPrefix        = driver.LogDirectoryName + "/"
+
+	missingLogsLoss = "has none: its disk was full, it lost power before it synced them, or the instance never ran"
 )
 
 // logRelay streams one task's logs. They come from the cells that keep unsaved logs, and then
@@ -138,11 +140,11 @@ func (r *logRelay) sendLoss(format string, arguments ...any) error {
 }
 
 // relayInstance sends the logs that a cell has of the instance with the given epoch,
-// up to those of lastEpoch, and looks for more pollCount-1 times. hasCrashed is that of joblog.HasCrashed.
-func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch, lastEpoch uint64, pollCount int) (hasCrashed bool, _ error) {
+// up to those of lastEpoch, and looks for more pollCount-1 times. loss is that of describeLogLoss.
+func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch, lastEpoch uint64, pollCount int) (loss string, _ error) {
 	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, peer.RelayPriority)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	defer tree.Close()
 	for range pollCount {
@@ -154,11 +156,23 @@ func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell
 			err = r.relaySegments(tree, "", fileSizes, lastEpoch)
 		}
 		if err != nil || pollCount == 1 {
-			return joblog.HasCrashed(fileSizes, epoch), err
+			return describeLogLoss(fileSizes, epoch), err
 		}
 		wait.Sleep(ctx, logPollInterval)
 	}
-	return false, nil
+	return "", nil
+}
+
+// describeLogLoss says why a cell with the files of fileSizes may lack lines of epoch. It returns "" if none is missing.
+func describeLogLoss(fileSizes map[string]int64, epoch uint64) string {
+	switch {
+	case joblog.IsRestored(fileSizes, epoch):
+		return missingLogsLoss
+	case joblog.HasCrashed(fileSizes, epoch):
+		return "crashed or lost power, so the last of them may be missing"
+	default:
+		return ""
+	}
 }
 
 func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
@@ -296,11 +310,8 @@ func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs
 	}
 	var err error
 	for range maxUnsavedLogReads {
-		var hasCrashed bool
-		if hasCrashed, err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, logs.Epoch, 1); err == nil && hasCrashed {
-			return true, "crashed or lost power, so the last of them may be missing"
-		} else if err == nil {
-			return true, ""
+		if loss, err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, logs.Epoch, 1); err == nil {
+			return true, loss
 		}
 	}
 	switch {
@@ -309,6 +320,6 @@ func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs
 	case len(object.UnsavedLogs) == 0:
 		return false, ""
 	default:
-		return false, "has none: it lost power before it synced them, or the instance never ran"
+		return false, missingLogsLoss
 	}
 }

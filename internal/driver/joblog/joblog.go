@@ -73,7 +73,11 @@ func SelectSegments(stream string, fileSizes map[string]int64) []Segment {
 // HasEpoch reports whether the instance with epoch has opened the log directory.
 // Until then the directory may be half restored, and must not be read.
 func HasEpoch(fileSizes map[string]int64, epoch uint64) bool {
-	return slices.ContainsFunc(SelectSegments(Stdout, fileSizes), func(segment Segment) bool { return segment.Start.Epoch == epoch })
+	return containsEpoch(SelectSegments(Stdout, fileSizes), epoch)
+}
+
+func containsEpoch(segments []Segment, epoch uint64) bool {
+	return slices.ContainsFunc(segments, func(segment Segment) bool { return segment.Start.Epoch == epoch })
 }
 
 func getCrashMarkerName(epoch uint64) string { return fmt.Sprint("crashed.", epoch) }
@@ -91,6 +95,30 @@ func MarkCrash(directory string) error {
 // HasCrashed reports whether MarkCrash was called for the instance with epoch.
 func HasCrashed(fileSizes map[string]int64, epoch uint64) bool {
 	_, exists := fileSizes[getCrashMarkerName(epoch)]
+	return exists
+}
+
+func getRestoredMarkerName(epoch uint64) string { return fmt.Sprint("restored.", epoch) }
+
+// MarkRestored precedes the merge of directory into keptDirectory. It marks each instance before
+// the last of which keptDirectory has no files, since directory has only their saved prefix.
+func MarkRestored(directory, keptDirectory string) error {
+	kept, err := listSegments(keptDirectory, Stdout)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	segments, err := listSegments(directory, Stdout)
+	for _, segment := range segments {
+		if epoch := segment.Start.Epoch; epoch != segments[len(segments)-1].Start.Epoch && !containsEpoch(kept, epoch) {
+			err = errors.Join(err, os.WriteFile(filepath.Join(directory, getRestoredMarkerName(epoch)), nil, 0o600))
+		}
+	}
+	return err
+}
+
+// IsRestored reports whether MarkRestored has marked the instance with epoch.
+func IsRestored(fileSizes map[string]int64, epoch uint64) bool {
+	_, exists := fileSizes[getRestoredMarkerName(epoch)]
 	return exists
 }
 
