@@ -48,8 +48,13 @@ func (f *filterFlags) isEmpty() bool {
 
 // checkValues refuses an empty value, such as that of an unset shell variable. It would match every task.
 func (f *filterFlags) checkValues() error {
-	for _, name := range []string{"group", "prefix", "cell", "state", "outcome"} {
-		flag := f.flagSet.Lookup(name)
+	return refuseEmptyFlags(f.flagSet, "group", "prefix", "cell", "state", "outcome")
+}
+
+// refuseEmptyFlags returns a usage error if a flag among names was given an empty value.
+func refuseEmptyFlags(flags *pflag.FlagSet, names ...string) error {
+	for _, name := range names {
+		flag := flags.Lookup(name)
 		if flag == nil || !flag.Changed {
 			continue
 		}

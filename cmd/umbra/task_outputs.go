@@ -31,6 +31,7 @@ With --state the files are those of the last checkpoint of a task that failed or
 was rejected.`,
 		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued\n  umbra task outputs --group arctic --output results",
 		ValidArgsFunction: completeRequestIDs,
+		PreRunE:           func(command *cobra.Command, _ []string) error { return refuseEmptyFlags(command.Flags(), "output") },
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			listFiles, downloadFiles := cluster.ListOutputsWithDirectories, cluster.DownloadOutputs
 			if isState {
@@ -72,9 +73,10 @@ was rejected.`,
 
 const maxFileNameBytes = 255
 
-// formatDirectoryName escapes requestID. A name that would be too long ends in "%-", which no other has, and the digest of requestID.
+// formatDirectoryName escapes every reserved character of requestID, as the Python client does.
+// A name that would be too long ends in "%-", which no other has, and the digest of requestID.
 func formatDirectoryName(requestID string) string {
-	name := url.PathEscape(requestID)
+	name := strings.ReplaceAll(url.QueryEscape(requestID), "+", "%20")
 	if strings.Trim(name, ".") == "" {
 		name = strings.ReplaceAll(name, ".", "%2E")
 	}

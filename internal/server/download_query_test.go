@@ -19,6 +19,7 @@ func TestDownloadRefusesAParameterThatItWouldIgnore(t *testing.T) {
 		"output?request_id=a&name=b&offset=4;": http.StatusBadRequest,
 		"output?request_id=a&name=b&start=4":   http.StatusBadRequest,
 		"logs?request_id=a&tail=1&tail=2":      http.StatusBadRequest,
+		"logs?request_id=a&tail=0&follow=true": http.StatusBadRequest,
 	} {
 		request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.nodes["s0"].address+"/v1/"+path, nil))
 		request.Header.Set("Authorization", "Bearer "+require.Value(c.secrets.IssueToken(auth.RoleTenant, testTenant)))

@@ -96,12 +96,13 @@ func (s *outputService) downloadLogs(body *download, stream grpc.ServerStream, q
 	}[query.Get("stream")]
 	follows, followErr := strconv.ParseBool(cmp.Or(query.Get("follow"), "false"))
 	tailBytes, err := parseByteCount(query, "tail", maxLogTailBytes)
+	hasTail := query.Get("tail") != ""
 	switch err := cmp.Or(checkParameters(query, "tenant", "request_id", "stream", "follow", "tail"), err); {
 	case err != nil:
 		return err
 	case !isKnown:
 		return status.Errorf(codes.InvalidArgument, "stream is %.40q, expected stdout or stderr", query.Get("stream"))
-	case followErr != nil || follows && tailBytes > 0:
+	case followErr != nil || follows && hasTail:
 		return status.Error(codes.InvalidArgument, "follow must be true or false, and excludes tail")
 	}
 	var tail []byte
@@ -117,7 +118,7 @@ func (s *outputService) downloadLogs(body *download, stream grpc.ServerStream, q
 		default:
 			text = response.Data
 		}
-		if tailBytes == 0 {
+		if !hasTail {
 			return body.write(text)
 		}
 		tail = append(tail, text...)

@@ -221,6 +221,7 @@ func (c testCluster) testDownloadsAndUsage(t *testing.T) {
 	}{
 		{token, "/v1/output?request_id=downloads&name=out&offset=4", "456789\n", http.StatusOK},
 		{token, "/v1/logs?request_id=downloads&stream=stdout&tail=3", "st\n", http.StatusOK},
+		{token, "/v1/logs?request_id=downloads&tail=0", "", http.StatusOK},
 		{token, "/v1/logs?request_id=downloads&stream=stderr&follow=true", "second\n", http.StatusOK},
 		{token, "/v1/output?request_id=downloads&name=other", "", http.StatusNotFound},
 		{token, "/v1/logs?request_id=downloads&tail=-1", "", http.StatusBadRequest},
