@@ -333,6 +333,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
 | A later instance hid the loss of an earlier one's logs | [bug-later-instance-hides-log-gap](bug-later-instance-hides-log-gap.md) |
 | Downloads misread `tail=0` and an empty `--output`, and named directories in two ways | [bug-download-arguments](bug-download-arguments.md) |
+| A result that is damaged before its replication repeats the job (open) | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
 | Logs hung on a cell with limits of zero | [bug-logs-hang-without-heat](bug-logs-hang-without-heat.md) |
 | A cut late in a long forecast stopped a shard | [bug-long-forecast-cut-stalls-shard](bug-long-forecast-cut-stalls-shard.md) |
 | The listing of a large state exhausted a server, and could not be received | [bug-long-state-listing](bug-long-state-listing.md) |
