@@ -435,6 +435,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
+| A restore lost the pins of inputs | [bug-restore-loses-pins](bug-restore-loses-pins.md) |
+| A restore revived a used join token | [bug-restore-revives-join-token](bug-restore-revives-join-token.md) |
+| A rotation locked out an agent that had not yet started | [bug-rotation-strands-joined-agent](bug-rotation-strands-joined-agent.md) |
+| An agent of an earlier release ended an overrunning job | [bug-old-agent-kills-overrun](bug-old-agent-kills-overrun.md) |
 | A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
 | A restore returned a moved platform to its former shard | [bug-restore-reverts-platform-move](bug-restore-reverts-platform-move.md) |
 | An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |

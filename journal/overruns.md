@@ -15,7 +15,7 @@ A waiting task in a long backlog holds no reservation, so an extension would alw
 lets its reservation end, and takes what the cell's fill leaves. That costs it a pause of one commit for each extension.
 
 `Spec.may_overrun` is a field of its own, and `max_duration` still equals `duration`. A node of 0.1.0 ignores the field and enforces its own default,
-which a `max_duration` of 0 would have made a second stricter.
+which a `max_duration` of 0 would have made a second stricter. Such an agent [gets a later limit](bug-old-agent-kills-overrun.md).
 
 ## The rate of checkpoints
 

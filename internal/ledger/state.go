@@ -154,6 +154,13 @@ func ascendValues[V any](tree *btree.Map[string, V], from string) iter.Seq[V] {
 	}
 }
 
+const (
+	// JoinKeyPrefix precedes a join token's ID in a setting of shard 0.
+	JoinKeyPrefix = "join/"
+	// UnusedJoinToken is the value of that setting, until the key that redeems the token replaces it.
+	UnusedJoinToken = "unused"
+)
+
 // SlotFenceKey is the setting, on any shard, that holds State.SlotFence as a varint.
 const SlotFenceKey = "slots/fence"
 

@@ -154,7 +154,15 @@ func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.Audit
 	if err := s.submissions.RepairEveryPointer(ctx, shards); err != nil {
 		return err
 	}
+	if err := s.submissions.RepairGroupPointers(ctx, shards); err != nil {
+		return err
+	}
 	if err := s.spreadEpochFloor(ctx, shards); err != nil {
+		return err
+	}
+	// The pins must precede the finish, which resumes expiry.
+	data := &dataRelay{s.directoryCache, s.submissions}
+	if err := data.pinUsedArtifacts(ctx); err != nil {
 		return err
 	}
 	for _, shardID := range shards {
@@ -162,7 +170,8 @@ func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.Audit
 		_, shardErr := s.shards.Execute(ctx, shardID, command)
 		err = cmp.Or(err, shardErr)
 	}
-	return err
+	// An inventory may have repeated a requeue since the first scan.
+	return cmp.Or(err, data.pinUsedArtifacts(ctx))
 }
 
 // spreadEpochFloor gives every shard the highest epoch floor of restoredShards, since any may get a lost task when it is submitted again.

@@ -16,6 +16,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
@@ -122,7 +123,8 @@ func TestAuthorityRotationWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	c, ctx, dial := startTestCluster(t, 3, provision.Options{}), t.Context(), (&net.Dialer{}).DialContext
 	adapter := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_HARDWARE, Name: "adapter"}, t.TempDir())
-	absent := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "absent"}, t.TempDir())
+	// No server knows of this agent, so no step waits for it.
+	absent := require.Value(c.secrets.IssueCredentials(t.TempDir(), pki.Identity{Role: pki.RoleAgent, Name: "absent", Cells: []string{"absent"}}))
 	requireCode(t, codes.OK, enroll.Renew(ctx, adapter, dial))
 	rotate := func(step umbrav1.RotationStep) error {
 		response, err := c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: step})

@@ -22,14 +22,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 
 const (
-	// joinKeyPrefix precedes a join token's ID. The value is unusedJoinToken, and then the key that redeemed it.
-	joinKeyPrefix       = "join/"
-	unusedJoinToken     = "unused"
 	defaultJoinLifetime = time.Hour
 	maxJoinLifetime     = 30 * 24 * time.Hour
 	maxHosts            = 32
@@ -59,8 +57,8 @@ func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.C
 	if err != nil {
 		return nil, err
 	}
-	err = s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
-		return []byte(cmp.Or(string(value), unusedJoinToken)), nil
+	err = s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), ledger.JoinKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
+		return []byte(cmp.Or(string(value), ledger.UnusedJoinToken)), nil
 	})
 	return &umbrav1.CreateJoinTokenResponse{Token: token, Id: claims.ID, ExpiresAt: timestamppb.New(claims.ExpiresAt.Time)}, err
 }
@@ -140,10 +138,10 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 		return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
 	}
 	var isRepeated bool
-	err := s.shards.UpdateSetting(ctx, 0, origin.newAuditRecord(join.Identity.String()), joinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
-		isRepeated = string(value) != unusedJoinToken
+	err := s.shards.UpdateSetting(ctx, 0, origin.newAuditRecord(join.Identity.String()), ledger.JoinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
+		isRepeated = string(value) != ledger.UnusedJoinToken
 		if isRepeated && !bytes.Equal(value, request.PublicKey) {
-			return nil, status.Errorf(codes.FailedPrecondition, "join token %s was already used", origin.claims.ID)
+			return nil, status.Errorf(codes.FailedPrecondition, "join token %s was already used, or precedes a restore; create another one", origin.claims.ID)
 		}
 		return request.PublicKey, nil
 	})
@@ -178,9 +176,8 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	case pki.RoleServer:
 		enrollment.Directory = current.Directory.Directory
 		err = s.recordEnrollment(ctx, identity, current.Revision)
-	case pki.RoleHardware:
+	case pki.RoleHardware, pki.RoleAgent:
 		err = s.recordEnrollment(ctx, identity, identity.Generation)
-	case pki.RoleAgent:
 	}
 	if err != nil {
 		return nil, err

@@ -64,6 +64,12 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 			pins[name].until = max(pins[name].until, submit.Spec.Deadline)
 		}
 	}
+	s.commitPins(ctx, pins)
+	return pins
+}
+
+// commitPins fills in the result of each of pins.
+func (s *dataRelay) commitPins(ctx context.Context, pins map[artifactName]*artifactPin) {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentPins)
 	for name, pin := range pins {
@@ -83,7 +89,6 @@ func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.Subm
 		})
 	}
 	_ = calls.Wait() // Each pin holds its own error.
-	return pins
 }
 
 // applyPins fills in the inputs and the submission deadline of submit, and returns the first error of its pins.

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 func TestOnlyRecordsOfLongExpiredJoinTokensAreDeleted(t *testing.T) {
@@ -26,7 +27,7 @@ func TestOnlyRecordsOfLongExpiredJoinTokensAreDeleted(t *testing.T) {
 	expectRecordCountAfterSweep := func(day time.Duration, expected int) {
 		t.Helper()
 		require.NoError(t, server.deleteExpiredJoinTokens(ctx, startTime.Add(day*24*time.Hour)))
-		if actual := len(require.Value(server.shards.ListSettings(ctx, joinKeyPrefix))); actual != expected {
+		if actual := len(require.Value(server.shards.ListSettings(ctx, ledger.JoinKeyPrefix))); actual != expected {
 			t.Fatalf("record count = %d after the sweep of day %d, expected %d", actual, day, expected)
 		}
 	}

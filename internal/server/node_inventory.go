@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// enrollmentKeyPrefix precedes the role and name of a server or a hardware node.
-	// The value is the revision of the directory at a server's last join, or the generation of a hardware node's certificate.
+	// enrollmentKeyPrefix precedes the role and name of a node.
+	// The value is the revision of the directory at a server's last join, or the generation of another node's certificate.
 	enrollmentKeyPrefix = "node/"
 	cellNodePrefix      = "cell/"
 )
@@ -67,9 +67,20 @@ func (s *directoryCache) collectNodes(ctx context.Context, current directory.Dir
 		}
 	}
 	maps.DeleteFunc(nodes.hardwareValidUntil, func(name string, _ int64) bool {
-		return !strings.HasPrefix(name, string(pki.RoleHardware)+"/") || nodes.enrolledRevisions[name] < current.RevokedNodes[name]
+		return !strings.HasPrefix(name, string(pki.RoleHardware)+"/") || nodes.isRevoked(current, name)
 	})
 	return nodes, nil
+}
+
+func (n *nodeInventory) isRevoked(current directory.Directory, name string) bool {
+	return n.enrolledRevisions[name] < current.RevokedNodes[name]
+}
+
+// listJoinedAgents returns the pki.Identity.String of each agent that has joined and is not revoked, whether or not it has started.
+func (n *nodeInventory) listJoinedAgents(current directory.Directory) []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(n.enrolledRevisions)), func(name string) bool {
+		return !strings.HasPrefix(name, string(pki.RoleAgent)+"/") || n.isRevoked(current, name)
+	})
 }
 
 func (n *nodeInventory) addCells(page *shardpb.QueryResult) {

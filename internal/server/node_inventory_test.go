@@ -51,6 +51,26 @@ func TestAuthorityRotationWaitsForOfflineHardwareAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	const role = umbrav1.NodeRole_NODE_ROLE_AGENT
+	joined := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: role, Name: "joined"}, t.TempDir())
+	c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: role, Name: "revoked"}, t.TempDir())
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: role, Name: "revoked"}))
+	c.killServer("s0")
+	c.startServer("s0")
+	require.Value(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_TRUST}))
+	runSignStep := func() error {
+		return getError(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_SIGN}))
+	}
+
+	requireError(t, codes.FailedPrecondition, "agent/joined", runSignStep())
+
+	c.renewCredentials(joined)
+	require.WaitUntil(t, "the step passes without the revoked agent", func() bool { return runSignStep() == nil })
+}
+
 func TestLastServerThatANodeKnowsIsNotRemoved(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()

@@ -65,6 +65,25 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 	})
 }
 
+// pinUsedArtifacts pins the inputs of every unfinished task. A restore can lose a pin, or repeat a requeue without one.
+func (s *dataRelay) pinUsedArtifacts(ctx context.Context) error {
+	usage, err := s.scanInputs(ctx, "")
+	if err != nil {
+		return err
+	}
+	pins := map[artifactName]*artifactPin{}
+	for name, deadline := range usage.deadlines {
+		pins[name] = &artifactPin{until: deadline}
+	}
+	s.commitPins(ctx, pins)
+	for _, pin := range pins {
+		if pin.err != nil && !isMissingInput(pin.err) {
+			return pin.err
+		}
+	}
+	return nil
+}
+
 // lowerPin applies usage to artifact, whose record was read before the scan began. It fails with codes.Aborted if that was pinned again.
 func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
 	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]

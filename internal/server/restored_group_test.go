@@ -30,16 +30,20 @@ func TestGroupKeepsItsShardAfterItsHomeHasLostThePointer(t *testing.T) {
 	c.killServer("s0")
 	require.NoError(t, os.CopyFS(oldData, os.DirFS(home.DataDirectory)))
 	c.startServer("s0")
-	require.NoError(t, errors.Join(submitToGroups("chain", "first", "p1", ""), submitToGroups("fork", "first", "p1", "")))
+	require.NoError(t, errors.Join(submitToGroups("chain", "first", "p1", ""), submitToGroups("fork", "first", "p1", ""), submitToGroups("early", "first", "p1", "")))
 	c.destroyServer("s0")
 	c.killServer("s1") // Its cache may have the pointers.
 	require.NoError(t, errors.Join(os.CopyFS(home.DataDirectory, os.DirFS(oldData)), RecoverShard(ctx, home, 0)))
 	c.startServer("s0")
 	c.startServer("s1")
-	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 
 	require.NoError(t, submitToGroups("chain", "second", "", "first"))
+	require.NoError(t, submitToGroups("early", "independent", "p0", ""))
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 
+	require.NoError(t, submitToGroups("chain", "third", "", "second"))
 	require.NoError(t, submitToGroups("fork", "independent", "p0", ""))
-	require.ExpectedFailure(t, "restore-splits-group", submitToGroups("fork", "second", "", "first"))
+	require.NoError(t, submitToGroups("fork", "second", "", "first"))
+	require.NoError(t, submitToGroups("early", "third", "", "independent"))
+	require.ExpectedFailure(t, "restore-splits-group", submitToGroups("early", "second", "", "first"))
 }

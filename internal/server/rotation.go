@@ -123,13 +123,13 @@ func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) er
 }
 
 // checkNodesAreCurrent fails unless every server, every cell that has had an agent,
-// and every hardware node that is not revoked has followed the last change of authorities.
+// and every hardware node or joined agent that is not revoked has followed the last change of authorities.
 func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
 		return err
 	}
-	required := slices.Concat(slices.Collect(maps.Keys(nodes.mayCellRun)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)))
+	required := slices.Concat(slices.Collect(maps.Keys(nodes.mayCellRun)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)), nodes.listJoinedAgents(current))
 	for _, server := range current.Servers {
 		required = append(required, pki.Identity{Role: pki.RoleServer, Name: server.Name}.String())
 	}

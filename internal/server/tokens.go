@@ -20,6 +20,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -211,7 +212,7 @@ func (s *tokenService) readTokenExpiry(ctx context.Context, id string, isForced 
 		return 0, err
 	}
 	if setting.Revision == 0 && !isForced && id != getCaller(ctx).claims.ID {
-		if join, err := s.shards.ReadSetting(ctx, 0, joinKeyPrefix+id); join.Revision == 0 {
+		if join, err := s.shards.ReadSetting(ctx, 0, ledger.JoinKeyPrefix+id); join.Revision == 0 {
 			return 0, cmp.Or(err, status.Errorf(codes.NotFound, "the cluster has not recorded a token %s; force the revocation if it was issued offline", id))
 		}
 	}
@@ -252,7 +253,7 @@ func (s *Server) deleteExpiredJoinTokens(ctx context.Context, now time.Time) err
 	if err != nil || now.Sub(markerTime) < maxJoinLifetime+expiredTokenRetention {
 		return err
 	}
-	if err := s.deleteTokenRecords(ctx, joinKeyPrefix, func(setting *ledgerpb.Setting) bool { return setting.Revision < marker.Revision }); err != nil {
+	if err := s.deleteTokenRecords(ctx, ledger.JoinKeyPrefix, func(setting *ledgerpb.Setting) bool { return setting.Revision < marker.Revision }); err != nil {
 		return err
 	}
 	_, err = s.shards.PutSettings(ctx, 0, nil, &ledgerpb.Setting{Key: joinSweepKey, Value: now.UTC().AppendFormat(nil, time.RFC3339), Revision: marker.Revision})

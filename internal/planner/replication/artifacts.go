@@ -67,6 +67,9 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		if m.getPinExpiry(old) > now {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task", command.Name)
 		}
+		if old.Content != nil && m.state.IsReconciling() {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether a task needs artifact %q", command.Name)
+		}
 		object.Deleted = true
 	}
 	return m.commitObject(now, object)

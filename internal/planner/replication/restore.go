@@ -69,6 +69,13 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, copyingResultsKey, ledger.RestoreListPrefix), restoreChunkRecords) {
 		addTransaction().Settings = deletions
 	}
+	// The lost part may have redeemed any join token.
+	unusedTokens := slices.DeleteFunc(listDeletions(state, ledger.JoinKeyPrefix), func(deletion *ledgerpb.Setting) bool {
+		return string(state.Setting(deletion.Key).Value) != ledger.UnusedJoinToken
+	})
+	for deletions := range slices.Chunk(unusedTokens, restoreChunkRecords) {
+		addTransaction().Settings = deletions
+	}
 	hasCell := map[string]bool{}
 	for cells := range slices.Chunk(slices.Collect(state.Cells("")), restoreChunkRecords) {
 		transaction := addTransaction()

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"math"
+
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -31,7 +33,7 @@ func (s scheduleStream) Send(response *agentpb.SessionResponse) (err error) {
 			continue
 		}
 		for index, task := range update.Tasks {
-			update.Tasks[index] = declareCheckpointMode(task)
+			update.Tasks[index] = declareOverrunLimit(declareCheckpointMode(task))
 		}
 	}
 	return s.SessionStream.Send(response)
@@ -48,4 +50,15 @@ func declareCheckpointMode(task *ledgerpb.Task) *ledgerpb.Task {
 		}
 	}
 	return task
+}
+
+// declareOverrunLimit returns task with a max_duration that only its deadline can precede, if it may overrun.
+// An agent of 0.1.0 ignores Spec.MayOverrun, and multiplies Spec.MaxDuration by Spec.Power.
+func declareOverrunLimit(task *ledgerpb.Task) *ledgerpb.Task {
+	if !task.Spec.GetMayOverrun() {
+		return task
+	}
+	spec := proto.CloneOf(task.Spec)
+	spec.MaxDuration = max(spec.MaxDuration, min(spec.Deadline-task.SubmittedAt, math.MaxInt64/max(spec.Power, 1)))
+	return ledger.ReplaceSpec(task, spec)
 }
