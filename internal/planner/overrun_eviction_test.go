@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -109,4 +110,30 @@ func TestOverrunThatSavedEarlyForAnEvictionRunsBeforeItSavesAgain(t *testing.T) 
 	if savedTime := s.tasks["job"].WorkDone / (100 * watt); saveCount > 6 || savedTime < 58*second {
 		t.Errorf("the job has saved %d ms of work in %d saves, expected at least 58 s in at most 6", savedTime, saveCount)
 	}
+}
+
+func TestResumedOverrunGetsItsSaveTimeBeforeABooking(t *testing.T) {
+	checkSaveTime := func(isSuspended bool) error {
+		s := newShardWithOverrun(t, 0, withGracePeriod(12*second), withMemory(cellMemory), withSmallState)
+		start := s.now + minute
+		s.submit("other/booking", 100, 5*second, minute+6500, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+		s.advanceEndless("job", 26*second)
+		if isSuspended {
+			s.submit("short", 800, 16*second, hour, onPlatform("p1"))
+		}
+		s.advanceEndless("job", 18*second)
+		expectEqual(t, "power of the job", s.sumPower("job"), 800)
+
+		for s.now < start && s.tasks["job"].Move == nil {
+			s.advanceEndless("job", 50)
+		}
+
+		if start-s.now < 12*second {
+			return fmt.Errorf("the save began %d ms before the eviction, expected at least the grace period of 12 s", start-s.now)
+		}
+		return nil
+	}
+
+	require.NoError(t, checkSaveTime(false))
+	require.ExpectedFailure(t, "resumed-overrun-misses-save-time", checkSaveTime(true))
 }
