@@ -39,6 +39,12 @@ func (c *Cell) followGracePeriod(j *job) {
 	if m.hasBegun() {
 		return
 	}
+	if c.now < deadline && c.isResuming(j) {
+		// The grant that follows this advance decides whether the job can respond.
+		m.state = moveInGrace
+		j.wakeBy(c.now + 1)
+		return
+	}
 	if j.grace == nil && hasPower && c.now < deadline && (!j.awaitsStaging() || c.isDue(j, min(deadline, c.predictSuspension(j))-spec.StopGracePeriod)) {
 		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, requestID: j.lastRequestID}
 		c.effects.SendStopSignal(j.id)
@@ -49,6 +55,12 @@ func (c *Cell) followGracePeriod(j *job) {
 		// Power is granted after the jobs have advanced, so its loss does not wake the job.
 		j.wakeBy(c.now + gracePollInterval)
 	}
+}
+
+// isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request.
+func (c *Cell) isResuming(j *job) bool {
+	ledgerTime := c.getLedgerTime()
+	return j.isSuspended && j.demand.power == 0 && ledger.SumWork(j.task.Reservation, ledgerTime, ledgerTime+1) > 0
 }
 
 // isPrecopyAheadOfSave reports whether the job's pre-copy lacks its response to the stop signal, because the job had lost its power.

@@ -138,3 +138,32 @@ func TestAutomaticJobGetsPowerDuringAMoveThatBeganWithoutItsSignal(t *testing.T)
 
 	h.expectPower(task.Spec.Power)
 }
+
+func TestMoveOfAResumedJobWaitsForOneGrant(t *testing.T) {
+	for name, hasPower := range map[string]bool{"cell has power": true, "cell lacks power": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			task, _ := h.startJob(1, hour)
+			task.Spec.Exec, task.Spec.StopSignal, task.Spec.StopGracePeriod = &umbrav1.ExecJob{}, "SIGTERM", 10*second
+			reservation := task.Reservation
+			task.Reservation = nil
+			h.put(task)
+			if !hasPower {
+				h.setReading(core.Reading{LinkRate: linkRate})
+			}
+
+			task.Reservation, task.Move = reservation, newMove(7)
+			h.put(task)
+			h.elapse(second)
+
+			if hasPower {
+				h.expectSignalCount(1)
+				h.expectPower(task.Spec.Power)
+				h.expectNoOperation(core.OperationCapture)
+			} else {
+				h.expectSignalCount(0)
+				h.capture(core.PurposePrecopy)
+			}
+		})
+	}
+}
