@@ -191,3 +191,17 @@ func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {
 		})
 	}
 }
+
+func TestCriticalJobThatLostItsOverrunStopsNoOverrunForQuota(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2500 * watt})
+	s.submit("blocker", 1000, minute, minute+second, asCritical, withoutSuspension, onPlatform("p1"))
+	s.loseOverrun()
+
+	s.execute(newUpdateCommand("job", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_CRITICAL}))
+	s.advanceEndless("batch", 10*second)
+
+	s.expectFirstInstanceRunning("batch")
+	s.advanceEndless("batch", minute)
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}

@@ -51,9 +51,10 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 }
 
 // mayExtendReservation reports whether a started task may get more of its cell's load. Unless it was deferred, a job runs
-// on during its move to another cell, and during a save for quota that needs its stop signal.
+// on during its move to another cell, and during a save for quota or for an evacuation that needs its stop signal.
 func mayExtendReservation(task *ledgerpb.Task) bool {
-	needsPower := task.Move.GetTarget() != "" || isSavingForQuota(task) && task.Spec.StopGracePeriod > 0
+	isEvacuating := task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	needsPower := task.Move.GetTarget() != "" || (isSavingForQuota(task) || isEvacuating) && task.Spec.StopGracePeriod > 0
 	return task.Move == nil || needsPower && ledger.IsAccepting(task.Decision.Outcome)
 }
 
@@ -172,7 +173,7 @@ func (p *Planner) mustOfferQuota(task *ledgerpb.Task) bool {
 	return owner.hasQuotaWaiters() && owner.isUnderShare || slices.Max(promotedCounts[:]) > 0
 }
 
-// resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over.
+// resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over, or have a gap of at least minSpeedup from now on.
 func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 	var ids []uint64
 	for _, entry := range cell.slowed {
@@ -181,7 +182,7 @@ func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 		}
 	}
 	for _, id := range ids {
-		if old := p.state.Task(id); old.Move == nil && lifecycle.GetReservationEnd(old) <= now && !p.mustOfferQuota(old) {
+		if old := p.state.Task(id); old.Move == nil && ledger.SumWork(old.Reservation, now, now+minSpeedup) == 0 && !p.mustOfferQuota(old) {
 			p.resumeOverrun(now, old)
 		}
 	}

@@ -156,6 +156,11 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 		if !isCritical && !candidate.isOverrunning() {
 			return false
 		}
+		if task.HasLostOverrun && candidate.isOverrunning() && p.state.Task(candidate.id).Spec.ForbidSuspension {
+			// Without its quota, that job would lose its overrun too.
+			p.committer.AddCost(1)
+			return true
+		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		usage.reserved.Power -= candidate.power
 		usage.reservedWork -= candidate.work

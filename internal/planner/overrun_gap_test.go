@@ -1,0 +1,30 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+func TestOverrunResumesWhenTheGapInItsProfileIsFreed(t *testing.T) {
+	for name, cancellationDelay := range map[string]int64{"before the gap": 0, "during the gap": 3 * second} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.submit("other", 1500, 30*minute, 30*minute+4*second, withoutSuspension, startingAt(s.now+3*second))
+			s.submit("job", 1500, 5*second, hour, mayOverrun)
+			s.advanceEndless("job", 2900)
+			s.execute(s.newProgressCommand(s.tasks["job"], 1500*watt*(5*second+ledger.OverrunGrace)))
+			job := s.tasks["job"]
+			expectEqual(t, "overruns with a segment after the gap", ledger.IsOverrunning(job) && lifecycle.GetReservationEnd(job) > s.now+30*minute, true)
+			s.advanceEndless("job", cancellationDelay)
+
+			s.cancel("other")
+			s.advanceEndless("job", second)
+
+			s.expectStatus("job", pb.Status_STATUS_STARTED)
+			expectEqual(t, "power", s.sumPower("job"), 1500)
+		})
+	}
+}
