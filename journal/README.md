@@ -288,6 +288,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | No quota share moved while shard 0 was down | [bug-quota-shares-need-shard-0](bug-quota-shares-need-shard-0.md) |
 | A takeover of the shares reverted a quota | [bug-takeover-reverts-quota](bug-takeover-reverts-quota.md) |
 | An overrunning job lost its power during a save for quota | [bug-quota-save-ends-with-extension](bug-quota-save-ends-with-extension.md) |
+| A job that resumed as its move began got no stop signal | [bug-resumed-job-moves-without-signal](bug-resumed-job-moves-without-signal.md) |
+| A job on a degraded cell lost its power within its grace period | [bug-degraded-save-ends-with-reservation](bug-degraded-save-ends-with-reservation.md) |
+| An overrunning job stayed suspended on an idle cell | [bug-overrun-stays-suspended-on-idle-cell](bug-overrun-stays-suspended-on-idle-cell.md) |
+| A critical job that lost an overrun stopped another one for quota | [bug-marked-job-stops-overrun-for-quota](bug-marked-job-stops-overrun-for-quota.md) |
 | A shard's failover made a critical task drop a job | [bug-short-shard-outage-drops-job](bug-short-shard-outage-drops-job.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |

@@ -8,6 +8,6 @@
 
 **Fix.** A job with a stop signal is extended during a save for quota too. The waiter still takes the quota when the save time or its slack ends.
 
-**Cost.** The waiter starts up to one grace period later.
+**Cost.** The waiter starts up to one grace period later. Until the save ends, no task of another tenant can take the extended load, so a critical one without that slack is rejected: the known issue [`save-blocks-critical-task`](open-issues-overruns.md).
 
 **Test.** `TestOverrunHasPowerThroughoutItsQuotaSave`.

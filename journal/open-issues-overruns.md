@@ -9,3 +9,17 @@ A fix was not reached unless the row names an attempt. The causes come from read
 | `resumed-overrun-misses-save-time` | A job that resumed 17 s before a booking got 3.6 s of its grace period of 12 s, and lost 39 s of work. Release c299a07 rejects the booking instead. | Only a progress report reaches `scheduleOverrunEviction`. A resumption gets an ordinary extension, which outlasts the save time. | Schedule the eviction in `resumeOverrun` and in the retry. An attempt in the retry alone did not help. | `TestResumedOverrunGetsItsSaveTimeBeforeABooking` |
 | `overrun-hides-preemption` | A critical job that lost an overrun is rejected although it could drop a batch job. | After a veto, `nominateOtherPreemption` only postpones, and only in the last window. | [Evicting in that window failed](bug-last-window-eviction-is-futile.md). Store the lost run time, and preempt early enough for it. | `TestCriticalJobThatLostItsOverrunEvictsOnAnotherCell` |
 | `lost-overrun-repeats-postponement` | A job of 2 s started 36 times in 2 minutes, and was rejected. | It postpones a job for its duration only, so that job stops each of its overruns. | Count the lost overruns, and preempt nothing after a few. A second run may be faster, so one loss proves nothing. | `TestJobThatLostItsOverrunDoesNotRepeatAPostponement` |
+
+An independent test on real processes showed `lost-overrun-repeats-postponement` with a critical job too. It failed after 13 starts in 70 s, during which the postponed job of 20 s did not finish.
+
+## `save-blocks-critical-task`
+
+**Found by** an independent test of overruns and grace periods.
+
+**Symptom.** A critical task with 15 s of slack was rejected while a batch job saved its state for an earlier preemption, or for the quota of another tenant.
+
+**Cause.** `setPermissions` gives nothing of a moving job, except of one that saves for the quota of the same tenant.
+
+**Outcome.** A fix was not reached. It must shorten a grace period that has begun, which costs the job its unsaved work.
+
+**Tests.** `TestCriticalTaskPreemptsAJobThatSavesForAPreemption` and `TestCriticalTaskPreemptsAnOverrunThatSavesForTheQuotaOfAnotherTenant`.

@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -27,4 +29,22 @@ func TestOverrunResumesWhenTheGapInItsProfileIsFreed(t *testing.T) {
 			expectEqual(t, "power", s.sumPower("job"), 1500)
 		})
 	}
+}
+
+func TestJobWithoutRemainingWorkResumesWhenItsGapIsFreed(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	s.submit("other", 1500, 30*minute, 30*minute+4*second, withoutSuspension, startingAt(s.now+3040))
+	s.submit("job", 1500, 3*second, hour, mayOverrun)
+	s.advance(5 * second)
+	expectEqual(t, "has a segment after the gap", lifecycle.GetReservationEnd(s.tasks["job"]) > s.now+29*minute, true)
+
+	s.cancel("other")
+	s.advance(20 * second)
+
+	var violation error
+	if end := lifecycle.GetReservationEnd(s.tasks["job"]); end > s.now+minute {
+		violation = fmt.Errorf("the reservation ends in %d ms, expected at most a minute", end-s.now)
+	}
+	require.ExpectedFailure(t, "gap-outlasts-other-task", violation)
 }

@@ -1,0 +1,13 @@
+# A job on a degraded cell lost its power within its grace period
+
+**Found by** an independent test of overruns and grace periods.
+
+**Symptom.** No target had room. The job was cut off after 3 s of a grace period of 30 s, with 1,700 W free, and restarted at step 0.
+
+**Cause.** Of the moves without a target, only [a save for quota](bug-quota-save-ends-with-extension.md) had its reservation extended.
+
+**Fix.** So has the evacuation of a job with a stop signal. Other moves without a target begin because the cell cannot cover the job, and are not extended.
+
+**Cost.** The job leaves its cell up to one grace period later.
+
+**Test.** `TestJobHasPowerThroughoutItsSaveOnADegradedCell`.
