@@ -393,6 +393,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A raised safety share rejected waiting tasks | [bug-raised-safety-share](bug-raised-safety-share.md) |
 | A rebalance during a restore duplicated tasks | [bug-rebalance-during-restore](bug-rebalance-during-restore.md) |
 | A forced recovery forked the directory | [bug-recovery-forks-directory](bug-recovery-forks-directory.md) |
+| A late server lost its removal of a server | [bug-recovery-revives-removed-server](bug-recovery-revives-removed-server.md) |
+| A join between two recoveries used up its token | [bug-refused-join-uses-token](bug-refused-join-uses-token.md) |
+| A backup from before a recovery revived a revoked token | [bug-restore-after-recovery-revives-token](bug-restore-after-recovery-revives-token.md) |
+| A second restore refused every request | [bug-second-restore-fences-requests](bug-second-restore-fences-requests.md) |
 | A recovery of shard 0 made a healthy shard delete tasks | [bug-recovery-reverts-retention](bug-recovery-reverts-retention.md) |
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |

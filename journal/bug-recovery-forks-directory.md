@@ -14,6 +14,7 @@ A server that replaces its copy across the fork keeps that copy's revocations, r
 A gap at the recovery itself would discard the platforms and slots of healthy shards. So would one at an automatic change, such as the return of a platform that the replica lacks.
 
 **Cost.** That first change is `unavailable` while a shard is down. Each change of the directory reads one more setting.
-Moves of platforms, slots and replicas that only a late server knows are lost, like any decision that the replica lacks. So is its rotation of a key that has been rotated again since.
+
+**What remains.** `recovery-ignores-late-server`, for which no fix was tried. Moves of platforms, slots and replicas that only a late server knows are lost, like any decision that the replica lacks. So is its rotation of a key that has been rotated again since.
 
 **Test.** `TestForcedRecoveryKeepsTheRevocationsOfBothHistories`, `TestLostSlotTableDoesNotReturnAfterTheFinishOfARecovery`, `TestShardOfTheLostHistoryReturnsAfterTheFinishOfARecovery` and `TestMergeForkedCopy`.

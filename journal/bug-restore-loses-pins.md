@@ -10,6 +10,6 @@
 
 **Cost.** Two scans of the unfinished tasks in `finish`, and deletions wait for it.
 
-**Limit.** The pins return only at `finish`. Before that, expiry pauses for a day at most, and a shard that was not restored neither pauses expiry nor refuses a deletion.
+**What remains.** `restore-delays-pins`, for which no fix was tried. The pins return only at `finish`. Before that, expiry pauses for a day at most, and a shard that was not restored neither pauses expiry nor refuses a deletion.
 
 **Test.** `TestFinishRestoresThePinsOfAnotherShardsTask` and `TestArtifactIsDeletedOnlyAfterTheRestoreIsFinished`.

@@ -10,6 +10,6 @@
 
 **Cost.** One setting for each agent. An agent that will not return must be revoked.
 
-**Limit.** An agent that has its credentials from `cluster init` or from an earlier release has no such record, and counts only through its cells.
+**What remains.** `rotation-omits-unstarted-agent`, for which no fix was tried. An agent that has its credentials from `cluster init` or from an earlier release has no such record, and counts only through its cells.
 
 **Test.** `TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted`. The absent agent of `TestAuthorityRotationWaitsForEveryNode` relied on the bug, and now gets its credentials offline.

@@ -137,6 +137,12 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if _, err := pki.ParsePublicKey(request.PublicKey); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
 	}
+	// This fails while a shard is down, and the token must then stay unused.
+	if join.Identity.Role == pki.RoleServer && s.loadView().FindServer(join.Identity.Name) == nil {
+		if err := s.supersedeLostCopies(ctx); err != nil {
+			return nil, err
+		}
+	}
 	var isRepeated bool
 	err := s.shards.UpdateSetting(ctx, 0, origin.newAuditRecord(join.Identity.String()), ledger.JoinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
 		isRepeated = string(value) != ledger.UnusedJoinToken

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -69,6 +70,25 @@ func TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted(t *testing.T) {
 
 	c.renewCredentials(joined)
 	require.WaitUntil(t, "the step passes without the revoked agent", func() bool { return runSignStep() == nil })
+}
+
+func TestAuthorityRotationWaitsForAnAgentWithOfflineCredentials(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	require.Value(c.secrets.IssueCredentials(t.TempDir(), pki.Identity{Role: pki.RoleAgent, Name: "p0-c0", Cells: []string{"p0-c0"}}))
+	c.publishCells("p0")
+	// The refusal lists this node, and each other one for which the step waits.
+	c.publishAsHardware("publisher")
+	require.Value(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_TRUST}))
+
+	_, err := c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_SIGN})
+
+	requireError(t, codes.FailedPrecondition, "hardware/publisher", err)
+	var violation error
+	if !strings.Contains(err.Error(), "p0-c0") {
+		violation = errors.New("the step does not wait for the agent of p0-c0")
+	}
+	require.ExpectedFailure(t, "rotation-omits-unstarted-agent", violation)
 }
 
 func TestLastServerThatANodeKnowsIsNotRemoved(t *testing.T) {

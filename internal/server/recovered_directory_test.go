@@ -5,11 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
@@ -144,4 +148,30 @@ func TestRecoveryOfShardZeroLowersNoOtherRetentionUntilTheFinish(t *testing.T) {
 	expectCopiedRetention(retention.Milliseconds())
 	c.forceRecoveryToFinish()
 	expectCopiedRetention(0)
+}
+
+func TestJoinBetweenTwoRecoveriesLeavesItsTokenUnused(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
+	c.addShard(1, []string{"s0", "s1", "s2"}, "p2")
+	c.recoverWithoutChanges(func() {}, 0)
+	address := c.addNode("s3").address
+	var created *umbrav1.CreateJoinTokenResponse
+	require.WaitUntil(t, "shard 0 creates a join token", func() bool {
+		var err error
+		created, err = c.operator.Cluster.CreateJoinToken(ctx, &umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_SERVER, Name: "s3", Address: address})
+		return err == nil
+	})
+	joinWithNewKey := func(connection grpc.ClientConnInterface) error {
+		return getError(enrollpb.NewEnrollServiceClient(connection).Join(ctx, &enrollpb.JoinRequest{PublicKey: require.Value(pki.GenerateKey()).PublicDER}, client.NewTokenOption(created.Token)))
+	}
+	// This connection does not retry.
+	requireCode(t, codes.Unavailable, joinWithNewKey(c.newCaller("anonymous").connection))
+
+	c.killServer("s0")
+	require.NoError(t, RecoverShard(ctx, c.nodes["s0"].config, 1))
+	c.startServer("s0")
+	c.waitUntilReady()
+
+	requireCode(t, codes.OK, joinWithNewKey(c.operator.WithToken(created.Token)))
 }

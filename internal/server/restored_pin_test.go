@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -43,6 +44,13 @@ func TestFinishRestoresThePinsOfAnotherShardsTask(t *testing.T) {
 	credentialsDirectory := server.Argv[slices.Index(server.Argv, "--credentials-dir")+1]
 	require.Value(c.RunCommand(t, "cluster", "recover", "--shard", "0", "--accept-data-loss", "--credentials-dir", credentialsDirectory, "--data-dir", server.DataDirectory))
 	require.NoError(t, server.Start(ctx))
+	var violation error
+	for _, input := range spec.Inputs {
+		if require.Value(umbrav1.NewArtifactServiceClient(c.Tenant).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: input.Artifact})).Artifact.PinnedUntil == nil {
+			violation = fmt.Errorf("artifact %q has no pin before the finish", input.Artifact)
+		}
+	}
+	require.ExpectedFailure(t, "restore-delays-pins", violation)
 
 	require.Value(umbrav1.NewBackupServiceClient(c.Operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
@@ -67,9 +68,10 @@ func (d Directory) MergeForkedCopy(replaced Directory) Directory {
 func (d Directory) mergeRevocations(other Directory) {
 	maps.Copy(d.RevokedTokens, other.RevokedTokens)
 	for node, generation := range other.RevokedNodes {
-		// A server whose removal is lost may be a voter again.
+		// A desired replica whose removal is lost may be a voter again.
 		name, isServer := strings.CutPrefix(node, pki.Identity{Role: pki.RoleServer}.String())
-		if generation > d.RevokedNodes[node] && !strings.HasPrefix(node, restoreKeyPrefix) && (!isServer || d.FindServer(name) == nil) {
+		isReplica := isServer && slices.ContainsFunc(d.Shards, func(shard *directorypb.Shard) bool { return slices.Contains(shard.Replicas, name) })
+		if generation > d.RevokedNodes[node] && !strings.HasPrefix(node, restoreKeyPrefix) && !isReplica {
 			d.RevokedNodes[node] = generation
 		}
 	}

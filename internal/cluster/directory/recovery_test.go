@@ -2,15 +2,18 @@ package directory
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 )
 
 func TestMergeForkedCopy(t *testing.T) {
 	base := Directory{&directorypb.Directory{
 		FormatVersion: FormatVersion, Servers: []*directorypb.Server{{Name: "a"}}, TokenKeySeed: make([]byte, ed25519.SeedSize), SealingKeys: [][]byte{{1}},
+		Shards: []*directorypb.Shard{{Replicas: []string{"a"}}},
 	}}
 	lost, recovered := base.Edit(), base.EditForRecovery(7)
 	lost.ReplaceTokenKey()
@@ -29,5 +32,57 @@ func TestMergeForkedCopy(t *testing.T) {
 	lost.RaiseGenerations(time.Unix(1, 0))
 	if result := recovered.MergeForkedCopy(lost); result != recovered {
 		t.Errorf("result = %v, expected no change from a restored copy", result)
+	}
+}
+
+func TestMergeForkedCopyRevokesRemovedServers(t *testing.T) {
+	base := Directory{&directorypb.Directory{
+		Servers: []*directorypb.Server{{Name: "a"}, {Name: "replica"}, {Name: "spare"}}, Shards: []*directorypb.Shard{{Replicas: []string{"a", "replica"}}},
+	}}
+	lost := base.Edit()
+	lost.Servers, lost.Shards[0].Replicas = lost.Servers[:1], []string{"a"}
+	lost.RevokedNodes["server/replica"], lost.RevokedNodes["server/spare"] = 1, 1
+
+	merged := base.EditForRecovery(7).MergeForkedCopy(lost)
+
+	if merged.RevokedNodes["server/spare"] != 1 {
+		t.Errorf("RevokedNodes = %v, expected server/spare", merged.RevokedNodes)
+	}
+	var violation error
+	if merged.RevokedNodes["server/replica"] != 1 {
+		violation = errors.New("the certificate of the removed replica is valid again")
+	}
+	require.ExpectedFailure(t, "recovery-ignores-late-server", violation)
+}
+
+func TestRestoredCopyLeadsAnOlderOneAfterARevisionGap(t *testing.T) {
+	backedUp := Directory{&directorypb.Directory{Revision: 5}}
+	restoreFrom := func(surviving Directory) Directory {
+		restored := require.Value(surviving.EditForRestore(nil))
+		restored.LeadOlderCopies(surviving, backedUp)
+		return restored
+	}
+	for name, addGap := range map[string]func(Directory) Directory{"restore": restoreFrom, "recovery": func(d Directory) Directory { return d.EditForRecovery(7) }} {
+		surviving := backedUp
+		for gapCount := range 100 {
+			afterGap := addGap(surviving)
+			for _, newer := range []Directory{afterGap, afterGap.Edit()} {
+				if revision, minimum := restoreFrom(newer).Revision, restoreFrom(surviving).Revision+leadPerChange; revision < minimum {
+					t.Fatalf("%s %d: revision = %d, expected at least %d", name, gapCount+1, revision, minimum)
+				}
+				surviving = newer
+			}
+		}
+	}
+}
+
+func TestRestoreSlotsTakesTheVersionOfAnEqualTable(t *testing.T) {
+	base := Directory{&directorypb.Directory{}}
+	restored, backedUp := base.Edit(), base.EditForRecovery(7)
+
+	restored.RestoreSlots(backedUp)
+
+	if restored.SlotTableVersion != backedUp.SlotTableVersion {
+		t.Errorf("SlotTableVersion = %d, expected %d", restored.SlotTableVersion, backedUp.SlotTableVersion)
 	}
 }

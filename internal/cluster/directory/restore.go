@@ -101,7 +101,12 @@ func (d Directory) RevokeOmittedServers(base Directory, now time.Time) {
 // LeadOlderCopies raises the revision of d, which is being edited for a restore from surviving, by much more than the changes
 // that backedUp lacks. A server with an older copy may start first, and its automatic changes must not overtake those revocations.
 func (d Directory) LeadOlderCopies(surviving, backedUp Directory) {
-	d.Revision += min(surviving.Revision-backedUp.Revision+1, restoreRevisionGap/leadPerChange) * leadPerChange
+	// The limit keeps repeated restores from overflowing the revision. It applies only to the gaps
+	// of recoveries and restores, so that each change after them still counts.
+	const maxGapCount = 64
+	difference := surviving.Revision - backedUp.Revision
+	changeCount := min(difference/recoveryRevisionGap, maxGapCount)*recoveryRevisionGap + difference%recoveryRevisionGap
+	d.Revision += (changeCount + 1) * leadPerChange
 }
 
 // InvalidateTokens makes every token invalid in a directory that is being edited for a restore, also those that the backup

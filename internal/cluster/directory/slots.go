@@ -84,10 +84,12 @@ func (d Directory) BeginSlotMove(slots []uint32) bool {
 // RestoreSlots takes the slot table of a backup's directory, in a directory that
 // is being edited, and reports whether it differs. The version does not go back.
 func (d Directory) RestoreSlots(backup Directory) bool {
+	// A forced recovery raises the version, and the shards' fences, without a change of the slots.
+	d.SlotTableVersion = max(d.SlotTableVersion, backup.SlotTableVersion)
 	if slices.Equal(d.Slots, backup.Slots) && slices.Equal(d.PreviousSlots, backup.PreviousSlots) {
 		return false
 	}
-	d.Slots, d.PreviousSlots, d.SlotTableVersion = backup.Slots, backup.PreviousSlots, max(d.SlotTableVersion, backup.SlotTableVersion)
+	d.Slots, d.PreviousSlots = backup.Slots, backup.PreviousSlots
 	return true
 }
 

@@ -1,0 +1,16 @@
+# A late server lost its removal of a server
+
+**Found by** an independent test of recovery.
+
+**How it showed.** After a recovery's `finish`, the servers that knew of a removal started. The removed server's certificate stayed valid.
+
+**Cause.** The [merge of forked copies](bug-recovery-forks-directory.md) skipped the revocation of every listed server.
+
+**Fix.** It skips only desired replicas, which may be voters again.
+
+**Cost.** The revoked server stays listed until `remove-server` is repeated.
+
+**What remains.** `recovery-ignores-late-server`. Revoking a desired replica could cost its shard the quorum, so its replicas would have to move first, which was not tried.
+A late server of an earlier release replaces its copy without a merge, so it loses every revocation. No fix was tried for that either.
+
+**Test.** `TestMergeForkedCopyRevokesRemovedServers`. The server of `TestMergeForkedCopy` is now a replica.
