@@ -106,7 +106,7 @@ func TestDecodingErrorDoesNotRepeatLargeField(t *testing.T) {
 func TestRetiredAuthorityLosesItsOpenConnections(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
-	node := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "offline"}, t.TempDir())
+	node := require.Value(c.secrets.IssueCredentials(t.TempDir(), pki.Identity{Role: pki.RoleAgent, Name: "offline", Cells: []string{"offline"}}))
 	connection := require.Value(enroll.DialServer(c.nodes["s0"].address, node, pki.ExpectRole(pki.RoleServer), (&net.Dialer{}).DialContext))
 	defer connection.Close()
 	connection.Connect()
