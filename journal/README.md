@@ -397,6 +397,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A join between two recoveries used up its token | [bug-refused-join-uses-token](bug-refused-join-uses-token.md) |
 | A backup from before a recovery revived a revoked token | [bug-restore-after-recovery-revives-token](bug-restore-after-recovery-revives-token.md) |
 | A second restore refused every request | [bug-second-restore-fences-requests](bug-second-restore-fences-requests.md) |
+| A task ran with another artifact of its input's name | [bug-recovery-replaces-input](bug-recovery-replaces-input.md) |
 | A recovery of shard 0 made a healthy shard delete tasks | [bug-recovery-reverts-retention](bug-recovery-reverts-retention.md) |
 | A refused submission chose its group's shard | [bug-refusal-chooses-shard](bug-refusal-chooses-shard.md) |
 | A refused array added tasks | [bug-refused-array-adds-tasks](bug-refused-array-adds-tasks.md) |

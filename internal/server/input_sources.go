@@ -93,6 +93,8 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 		return source, nil
 	case object == nil || object.isLost():
 		return nil, status.Errorf(codes.DataLoss, "every copy of input %q was destroyed", cmp.Or(input.Artifact, input.Task))
+	case input.Digest != "" && input.Digest != object.Digest:
+		return nil, status.Errorf(codes.DataLoss, "input %q was replaced by another artifact of that name", input.Artifact)
 	}
 	source.ObjectId, source.Sha256, source.ResultTree = object.Id, object.Digest, object.Content.ResultTree
 	source.Epoch, source.Sequence = object.Content.Epoch, object.Content.Sequence
