@@ -213,6 +213,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
+| The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
+| A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |
+| A slow move for an announced cut was never aborted | [bug-announced-cut-stalls-move](bug-announced-cut-stalls-move.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |

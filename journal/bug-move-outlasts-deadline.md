@@ -8,6 +8,6 @@
 
 **Fix.** The check of stalled moves aborts a move at its task's deadline, and no move begins after it. The task then ends like one that never moved. The simulation checks the second rule.
 
-**Cost.** A late handoff used to commit with the rejection. A requeue of a task that is now rejected resumes from the checkpoint before the move. Extending the deadline in time keeps the move.
+**Cost.** A late handoff used to commit with the rejection. A requeue of a task that is now rejected resumes from the checkpoint before the move. Extending the deadline in time keeps the move. For a job that saves only on its stop signal, the bug [stays open](open-issues-moves.md#a-move-outlasts-its-deadline).
 
 **Test.** `TestTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers`.

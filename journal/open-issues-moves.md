@@ -55,3 +55,8 @@ The choice there is between a fraction of a watt and the state on the cell.
 - After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
 - A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
 - A move without a target ends in a fence, whatever the limit does.
+- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. An independent test of moves found that as `short-cut-discards-grace-period`. A fix was not reached. A healthy source could wait out the grace period, which would delay every such move under a lasting cut.
+
+## A move outlasts its deadline
+
+`move-outlasts-deadline` is [fixed](bug-move-outlasts-deadline.md), except for a job that saves only on its stop signal. There the fix failed and was undone: the abort [discarded the save](bug-deadline-abort-discards-save.md), which is worse than a late rejection.

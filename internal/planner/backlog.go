@@ -143,7 +143,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 			p.setRetry(w, changeTime)
 		}
 	case mayAbortRebalancing(task):
-		p.setRetry(w, max(now, w.deadlineTimer.getKey()-rebalancingAbortLead))
+		p.setRetry(w, max(now, min(w.deadlineTimer.getKey(), lifecycle.ComputeExpiry(task))-rebalancingAbortLead))
 	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1 && !mayAwaitQuotaSaves(w, task):
 		p.scheduleRetry(now, w, task)

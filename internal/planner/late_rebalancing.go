@@ -25,7 +25,7 @@ func (p *Planner) abortLateRebalancing(now int64, old *ledgerpb.Task) {
 // An instance that has got its stop signal cannot finish the task, so its move must continue.
 func mayAbortRebalancing(task *ledgerpb.Task) bool {
 	return task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_REBALANCED && task.Move.Target != "" &&
-		!ledger.IsAccepting(task.Decision.Outcome) && (task.Spec.StopSignal == "" || wasDeferredBeforeMove(task))
+		needsWaiter(task) && (task.Spec.StopSignal == "" || wasDeferredBeforeMove(task))
 }
 
 // wasDeferredBeforeMove reports whether a moving task has had no power, and so no stop signal, since its move began.

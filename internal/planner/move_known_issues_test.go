@@ -19,6 +19,17 @@ func TestSignalledJobContinuesAfterACutThatOutlastsItsGracePeriod(t *testing.T) 
 	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
+func TestSignalledTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.transferSavePastDeadline()
+
+	var violation error
+	if live := s.state.Task(s.tasks["a"].Id); live != nil {
+		violation = fmt.Errorf("outcome=%v a minute after the deadline, expected a final one", live.Decision.Outcome)
+	}
+	require.ExpectedFailure(t, "move-outlasts-deadline", violation)
+}
+
 func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("a", 1500, 16*second, 41*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))

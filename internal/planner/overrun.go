@@ -188,11 +188,13 @@ func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 	}
 }
 
-// resumeOverrun commits a reservation for old, an overrunning job, if its quota and its cell's free load allow one, and reports whether it has.
-func (p *Planner) resumeOverrun(now int64, old *ledgerpb.Task) bool {
+// resumeOverrun commits a reservation for old, an overrunning job, if its quota and its cell's free load allow one.
+func (p *Planner) resumeOverrun(now int64, old *ledgerpb.Task) {
 	task := lifecycle.CopyTask(old)
 	_, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant))
-	return !isBlocked && (p.extendOverrun(now, task) || p.continueUntilEviction(now, task)) && p.committer.CommitTasks(now, task) == nil
+	if !isBlocked && (p.extendOverrun(now, task) || p.continueUntilEviction(now, task)) {
+		_ = p.committer.CommitTasks(now, task)
+	}
 }
 
 // countOverrun adds task, which may be nil, to overrunCounts, multiplied by sign.

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -99,4 +100,41 @@ func TestSlowRebalancingIsAbortedOnlyBeforeItCostsTheDeadline(t *testing.T) {
 			expectEqual(t, "cell", s.tasks["a"].Cell, "p0-c0")
 		})
 	}
+}
+
+func TestSlowRebalancingForAnAnnouncedCutIsAbortedBeforeItCostsTheDeadline(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 20*second, 2*minute, asCrashSafeProgram, withSlowState, onCell("p0-c0"))
+	s.publish("p0-c0", 2000, s.newStep(15*second, 100))
+	s.advance(20 * second)
+	task := s.tasks["a"]
+	expectEqual(t, "is accepted and moving", task.Move != nil && ledger.IsAccepting(task.Decision.Outcome), true)
+	s.publish("p0-c0", 2000)
+
+	s.transferUntil("a", lifecycle.ComputeExpiry(task)-rebalancingAbortLead-1)
+	expectEqual(t, "move attempt", s.tasks["a"].Move.GetAttempt(), task.Move.Attempt)
+
+	s.transferUntil("a", task.Spec.Deadline)
+	s.expectStatus("a", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "cell", s.tasks["a"].Cell, "p0-c0")
+}
+
+// transferSavePastDeadline drains task "a", which saves on its stop signal, and transfers its state until a minute after its deadline.
+func (s *testShard) transferSavePastDeadline() {
+	s.Helper()
+	s.hasManualExits = true
+	s.submit("a", 1500, 12*second, 40*second, asProgram, withGracePeriod(2*second), onCell("p0-c0"))
+	s.advance(5 * second)
+	s.drain("p0-c0")
+	s.transferUntil("a", s.tasks["a"].Spec.Deadline+minute)
+}
+
+func TestHandoffAfterTheDeadlineCommitsTheSaveOfASignalledJob(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.transferSavePastDeadline()
+
+	s.handOff("a", 5*second)
+
+	s.expectStatus("a", pb.Status_STATUS_REJECTED)
+	expectEqual(t, "saved work", s.tasks["a"].Checkpoint.GetWorkDone(), 1500*watt*5*second)
 }

@@ -294,6 +294,24 @@ func TestMaintenanceLeavesAJobWithoutSlackWhoseDeadlinePrecedesIt(t *testing.T) 
 	s.expectSuccessInPlace("a")
 }
 
+func TestMaintenanceMovesJobsWhoseResultsTogetherWouldMissIt(t *testing.T) {
+	for name, otherCell := range map[string]string{"same cell": "p0-c0", "same platform": "p0-c1"} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 2)
+			s.submit("a", 500, 16*second, 70*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+			s.submit("b", 500, 16*second, 70*second, asProgram, withGracePeriod(2*second), withSlowState, onCell(otherCell))
+			s.advance(11 * second)
+
+			s.scheduleMaintenance("p0-c0", 105*second, minute)
+			s.scheduleMaintenance("p0-c1", 105*second, minute)
+			s.advance(second)
+
+			expectEqual(t, "a has a move", s.tasks["a"].Move != nil, true)
+			expectEqual(t, "b has a move", s.tasks["b"].Move != nil, true)
+		})
+	}
+}
+
 func TestMaintenanceGivesAnOverrunningJobItsGracePeriod(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("a", 1500, 4*second, 36*second, mayOverrun, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))

@@ -1,10 +1,12 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -82,6 +84,29 @@ func TestGracePeriodContinuesWhenPowerReturnsDuringThePrecopy(t *testing.T) {
 	h.cell.Advance(h.now)
 	h.capture(core.PurposePrecopy)
 	h.expectSignalCount(1)
+}
+
+func TestGracePeriodContinuesAfterACutThatOutlastsThePrecopy(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(*pb.Task) {})
+	reservation := task.Reservation
+	task.Reservation = nil
+	h.put(task)
+	h.elapse(second)
+	for operation := h.findOperation(core.OperationCapture); operation != nil && operation.Purpose == core.PurposePrecopy; operation = h.findOperation(core.OperationCapture) {
+		h.capture(core.PurposePrecopy)
+		h.replicate("a", "b")
+	}
+
+	task.Reservation = reservation
+	h.put(task)
+	h.elapse(second)
+
+	var violation error
+	if h.draw.Power != task.Spec.Power {
+		violation = fmt.Errorf("power=%d after 2 s of a grace period of 10 s, expected %d", h.draw.Power, task.Spec.Power)
+	}
+	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
 func TestSuspendedJobMovesWithoutASignal(t *testing.T) {

@@ -149,7 +149,7 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 	for _, task := range transaction.Tasks {
 		old := l.findTask(task.RequestId)
 		isChanged := !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
-		hadReservation := slices.ContainsFunc(old.GetReservation(), func(segment *ledgerpb.Segment) bool { return segment.End > l.time })
+		hadReservation := l.hasReservation(old)
 		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion() ||
 			task.PendingStop.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && old.GetPendingStop() == nil
 		switch {
@@ -171,6 +171,11 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 			l.cluster.Failf("transaction %d preempts task %d on %s for no other task", l.sequence, victim.Id, victim.Cell)
 		}
 	}
+}
+
+// hasReservation reports whether task, which may be nil, has a reservation that has not ended.
+func (l *ledgerChecker) hasReservation(task *ledgerpb.Task) bool {
+	return slices.ContainsFunc(task.GetReservation(), func(segment *ledgerpb.Segment) bool { return segment.End > l.time })
 }
 
 // recordCall checks that an operator's call takes effect only once.

@@ -46,14 +46,16 @@ func (l *ledgerChecker) isExtendedUntilEviction(old, task *ledgerpb.Task) bool {
 	return true
 }
 
-// checkEvictorStart checks that transaction starts a task on the cell of each of l.evictedForWindow.
+// checkEvictorStart checks that transaction starts, on the cell of each of l.evictedForWindow, a task that had a reservation there.
+// That reservation precedes the eviction, in whose transaction no task gained one on the cell.
 func (l *ledgerChecker) checkEvictorStart(transaction *ledgerpb.Transaction) {
 	for _, victim := range l.evictedForWindow {
 		l.cluster.counters["evictions at a window's start"]++
 		if !slices.ContainsFunc(transaction.Tasks, func(task *ledgerpb.Task) bool {
-			return task.Cell == victim.Cell && occupiesMemory(task) && !occupiesMemory(l.findTask(task.RequestId))
+			old := l.findTask(task.RequestId)
+			return task.Cell == victim.Cell && occupiesMemory(task) && !occupiesMemory(old) && old.GetCell() == victim.Cell && l.hasReservation(old)
 		}) {
-			l.cluster.Failf("transaction %d evicts task %d on %s, but the next starts no task there", l.sequence-1, victim.Id, victim.Cell)
+			l.cluster.Failf("transaction %d evicts task %d on %s, but the next starts no task that had a reservation there", l.sequence-1, victim.Id, victim.Cell)
 		}
 	}
 }

@@ -27,6 +27,13 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		return
 	}
 	isFailing := m.isFailing(cell.Name)
+	wireTime := int64(-1)
+	getWireTime := func() int64 {
+		if wireTime < 0 {
+			wireTime = m.estimateMaintenanceWireTime(cell.Name)
+		}
+		return wireTime
+	}
 	var queue []*ledgerpb.Task
 	var stateBytes int64
 	for _, task := range slices.Collect(cell.Tasks()) {
@@ -36,7 +43,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case task.HasJobEnded, task.PendingStop != nil, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
-		case !isFailing && m.mustFinishInPlace(now, cell.Record, task):
+		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime):
 		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}
@@ -84,17 +91,35 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 // mustFinishInPlace reports whether the task's reservation finishes it, and its deadline leaves a move too little time for its stop signal.
 // The signal cannot be undone, and the job then waits for the whole transfer.
 // A job leaves regardless if a maintenance of cell could stop its overrun or the transfer of its result.
-func (m *Manager) mustFinishInPlace(now int64, cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
+// getWireTime returns estimateMaintenanceWireTime for cell.
+func (m *Manager) mustFinishInPlace(now int64, cell *ledgerpb.Cell, task *ledgerpb.Task, getWireTime func() int64) bool {
 	gracePeriod := lifecycle.GetGracePeriod(now, task)
 	if gracePeriod == 0 || lifecycle.ComputeUncoveredWork(task) > 0 {
 		return false
 	}
 	transferTime := signalledTransferFactor * m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
-	latestEnd := max(task.Spec.Deadline, lifecycle.GetReservationEnd(task)+transferTime)
-	if windows := cell.MaintenanceWindows; cell.DrainsForMaintenance && len(windows) > 0 && latestEnd > windows[0].Start {
+	if now+min(gracePeriod, handoffMargin)+transferTime <= lifecycle.ComputeLatestHandoff(now, task) {
 		return false
 	}
-	return now+min(gracePeriod, handoffMargin)+transferTime > lifecycle.ComputeLatestHandoff(now, task)
+	if !cell.DrainsForMaintenance || len(cell.MaintenanceWindows) == 0 {
+		return true
+	}
+	resultEnd := lifecycle.GetReservationEnd(task) + signalledTransferFactor*getWireTime()
+	return max(task.Spec.Deadline, resultEnd) <= cell.MaintenanceWindows[0].Start
+}
+
+// estimateMaintenanceWireTime returns the wire time of the states of all jobs that drain for a maintenance
+// on the named cell's platform. Their moves and results share its backplane.
+func (m *Manager) estimateMaintenanceWireTime(cellName string) int64 {
+	var byteCount int64
+	for _, cell := range m.replicas.FindPlatformOf(cellName).Cells {
+		if cell.Record.DrainsForMaintenance {
+			for task := range cell.StartedTasks {
+				byteCount += ledger.GetCheckpointBytes(task.Spec)
+			}
+		}
+	}
+	return m.replicas.EstimateTransferTime(cellName, byteCount)
 }
 
 // compareEvacuationOrder orders tasks by priority, then by requested work for each byte to send.

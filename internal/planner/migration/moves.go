@@ -34,7 +34,8 @@ const maxMovesPerTick = 128
 // activeMove is what abortStalledMoves compares, so that it need not read the task.
 type activeMove struct {
 	*ledgerpb.Move
-	source   string
+	source string
+	// deadline is when the move is aborted although it still transfers.
 	deadline int64
 }
 
@@ -56,7 +57,11 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 		}
 	}
 	if move := task.GetMove(); move != nil {
-		m.moves.Set(task.Id, activeMove{move, task.Cell, task.Spec.Deadline})
+		deadline := task.Spec.Deadline
+		if ledger.SavesOnStopSignal(task) {
+			deadline = timeline.Forever // Only the handoff commits the state that the job has saved.
+		}
+		m.moves.Set(task.Id, activeMove{move, task.Cell, deadline})
 		if len(move.Chain) > 0 {
 			platform := m.replicas.FindPlatformOf(task.Cell).Name
 			ids := m.copyingTaskIDs[platform]
@@ -302,7 +307,7 @@ func (m *Manager) RenewMove(now int64, cellName string, report *ledgerpb.MovePro
 
 // abortStalledMoves continues the pass over the moves. It resumes the source
 // of each that has timed out, or that has lost a participant. No target can run a job after
-// its deadline, so a move ends then too, and the task ends as one that never moved.
+// its deadline, so a move ends then too, and the task ends as one that never moved, unless the job saves only on its stop signal.
 func (m *Manager) abortStalledMoves(now int64) {
 	if m.nextMoveID == 0 {
 		if !m.isMovePassDue {
