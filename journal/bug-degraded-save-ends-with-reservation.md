@@ -8,6 +8,8 @@
 
 **Fix.** So has the evacuation of a job with a stop signal. Other moves without a target begin because the cell cannot cover the job, and are not extended.
 
-**Cost.** The job leaves its cell up to one grace period later.
+**Cost.** The job leaves its cell up to one grace period later. The save is run time, so it can reach `max_duration`, as in a move with a target.
 
 **Test.** `TestJobHasPowerThroughoutItsSaveOnADegradedCell`.
+
+An independent test of the fix found that such a save kept its quota from a critical task, which was rejected. It now yields that as a save for quota does (`TestOverrunThatSavesOnADegradedCellYieldsItsQuota`).

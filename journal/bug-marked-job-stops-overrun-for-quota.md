@@ -6,8 +6,6 @@
 
 **Cause.** `mayStopOverrun` examines the victims of a placement, but not those of the quota.
 
-**Fix.** `planQuotaPreemption` passes over such holders for a job that has lost an overrun.
-
-**Cost.** The critical job takes the quota of its tenant's other tasks instead, or waits, and can then be rejected.
+**Failed attempt.** `planQuotaPreemption` passed over such holders for a job that has lost an overrun. An independent test showed that the critical job then stopped a standard job with a true duration, or waited and blocked its tenant's other tasks. Those were rejected, where an overrun had only restarted, so the change was undone. The bug is the known issue `lost-overrun-takes-quota-of-overrun`.
 
 **Test.** `TestCriticalJobThatLostItsOverrunStopsNoOverrunForQuota`.

@@ -24,3 +24,20 @@ func TestJobHasPowerThroughoutItsSaveOnADegradedCell(t *testing.T) {
 		})
 	}
 }
+
+func TestOverrunThatSavesOnADegradedCellYieldsItsQuota(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
+	s.submit("job", 1000, 3*second, hour, asProgram, mayOverrun, withGracePeriod(minute), withSmallState, onPlatform("p0"))
+	s.advanceEndless("job", 11*second)
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.Degraded = true
+	s.execute(newPublishCommand(publication))
+	s.advanceEndless("job", 10*second)
+	s.expectSave("job")
+
+	s.submit("critical", 1000, 5*second, 25*second, asCritical, onPlatform("p1"))
+	s.advanceEndless("job", 25*second)
+
+	s.expectStatus("critical", pb.Status_STATUS_SUCCEEDED)
+}

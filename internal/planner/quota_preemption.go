@@ -74,7 +74,7 @@ func (t *tenant) hasOverrunningHolder() bool {
 
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
+	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingWithQuota(task) {
 		return
 	}
 	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}
@@ -155,11 +155,6 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
 		if !isCritical && !candidate.isOverrunning() {
 			return false
-		}
-		if task.HasLostOverrun && candidate.isOverrunning() && p.state.Task(candidate.id).Spec.ForbidSuspension {
-			// Without its quota, that job would lose its overrun too.
-			p.committer.AddCost(1)
-			return true
 		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		usage.reserved.Power -= candidate.power
