@@ -18,3 +18,5 @@ and a job that is extended until its eviction repeats the reason `PREEMPTED`. Th
 After the fix, 3 of 8,000 failed because the check took the end of a job with `forbid_suspension`, at the end of its reservation, for an eviction.
 
 **A lead, from reading.** A window can still evict and then be revoked if it lacks storage, for which the simulation's tasks do not compete.
+
+Seeds 9400016 and 9402650 failed in the check alone. A cut shed a job whose eviction was scheduled. Its decision keeps the reason `PREEMPTED`, which the check took for a second preemption without a beneficiary. It now accepts that if the previous reservations exceed the new limits, and no evictor is added. An independent review asked for that condition.

@@ -15,3 +15,10 @@ An independent test of the planner, and reviews of its fixes, left these suspici
 | The estimate of a retry that avoids the free cells is too late | It is: the estimated start was the latest possible one, and the task started after 10 minutes. Unchanged, since an estimate is no promise. | |
 
 The size of `ListDecisions` after a commit loop was not measured, because that loop is fixed.
+
+## Seen, but not examined
+
+- A started task on a wholly silent platform stayed suspended for over 110 s past its deadline, as in 0.1.0. The planner waits for the platform's timeout.
+- A task of 1 s whose only window began within 3 s of its deadline was rejected.
+- A synthetic job 1.2 s from its end was rejected when its cell degraded.
+- A deferral can carry the reason `WITHIN_BUDGET` or `RESERVATION_EXTENDED`.

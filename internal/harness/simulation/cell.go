@@ -107,7 +107,9 @@ func (c *cell) checkTrueLimit() {
 	if !c.fleet.mayTimeBeWrong() && c.acknowledgedSequence == c.publishedSequence && c.fleet.Now()-c.limitChangedAt >= decisionTimeout {
 		now := c.fleet.getTrueTime()
 		trueRecord := &ledgerpb.Cell{Name: c.name, Limits: []*ledgerpb.LimitStep{c.getLimitStep(now, c.limitPercent)}}
-		c.shard.checkBudgetAt(trueRecord, c.shard.listSegments(c.name), now.UnixMilli())
+		if err := checkBudgetAt(trueRecord, c.shard.listSegments(c.name), now.UnixMilli()); err != nil {
+			c.shard.cluster.Failf("P2: %v", err)
+		}
 	}
 }
 

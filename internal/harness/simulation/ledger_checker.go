@@ -158,6 +158,8 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		case isMemoryEviction(old, task, hadReservation):
 			evictedTasks = append(evictedTasks, old)
 		case l.isExtendedUntilEviction(old, task):
+		case restatesEviction(old, task) && slices.Equal(old.EvictorIds, task.EvictorIds) && l.findOvercommitment(l.cells[task.Cell]) != nil:
+			// A job that is shed keeps the cause of its scheduled eviction.
 		case isPreempted && isChanged && hadReservation && old.Move == nil:
 			victims = append(victims, old)
 		case isChanged && len(task.Reservation) > 0:
@@ -383,6 +385,13 @@ func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 	if cell == nil {
 		return
 	}
+	if err := l.findOvercommitment(cell); err != nil {
+		l.cluster.Failf("P2: %v", err)
+	}
+}
+
+// findOvercommitment returns an error for the first time at which the reservations exceed the limits of cell, or nil.
+func (l *ledgerChecker) findOvercommitment(cell *ledgerpb.Cell) error {
 	segments, times := l.listSegments(cell.Name), []int64{l.time}
 	for _, segment := range segments {
 		times = append(times, max(l.time, segment.Start))
@@ -392,8 +401,11 @@ func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 	}
 	slices.Sort(times)
 	for _, time := range slices.Compact(times) {
-		l.checkBudgetAt(cell, segments, time)
+		if err := checkBudgetAt(cell, segments, time); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // listSegments returns every reservation on the named cell, in no particular order.
@@ -409,7 +421,7 @@ func (l *ledgerChecker) listSegments(cellName string) (segments []*ledgerpb.Segm
 	return segments
 }
 
-func (l *ledgerChecker) checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) {
+func checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) error {
 	limit := findLimitStep(cell.Limits, time)
 	var power, heat int64
 	for _, segment := range segments {
@@ -418,6 +430,7 @@ func (l *ledgerChecker) checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.
 		}
 	}
 	if power > max(0, limit.GetPower()-safetyShare) || heat > max(0, limit.GetHeat()-safetyShare) {
-		l.cluster.Failf("P2: %s has power=%d heat=%d reserved at %d, with the limit {%v} and a safety share of %d", cell.Name, power, heat, time, limit, safetyShare)
+		return fmt.Errorf("%s has power=%d heat=%d reserved at %d, with the limit {%v} and a safety share of %d", cell.Name, power, heat, time, limit, safetyShare)
 	}
+	return nil
 }

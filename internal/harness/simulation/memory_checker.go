@@ -26,10 +26,15 @@ func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
 	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(task.PendingStop) || isFenced && yieldsMemory(task.Decision))
 }
 
+// restatesEviction reports whether old has a scheduled eviction, whose reason task repeats.
+func restatesEviction(old, task *ledgerpb.Task) bool {
+	const preempted = umbrav1.ReasonCode_REASON_CODE_PREEMPTED
+	return len(old.GetEvictorIds()) > 0 && old.Decision.Reason == preempted && task.Decision.Reason == preempted && task.Cell == old.Cell
+}
+
 // isExtendedUntilEviction reports whether task only restates that it was preempted, with at least the power of old at every future time.
 func (l *ledgerChecker) isExtendedUntilEviction(old, task *ledgerpb.Task) bool {
-	const preempted = umbrav1.ReasonCode_REASON_CODE_PREEMPTED
-	if len(old.GetEvictorIds()) == 0 || old.Decision.Reason != preempted || task.Decision.Reason != preempted || task.Cell != old.Cell {
+	if !restatesEviction(old, task) {
 		return false
 	}
 	for _, segment := range old.Reservation {
