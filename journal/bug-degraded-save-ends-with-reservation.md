@@ -12,4 +12,4 @@
 
 **Test.** `TestJobHasPowerThroughoutItsSaveOnADegradedCell`.
 
-An independent test of the fix found that such a save kept its quota from a critical task, which was rejected. It now yields that as a save for quota does (`TestOverrunThatSavesOnADegradedCellYieldsItsQuota`).
+An independent test of the fix found that such a save keeps its quota from a critical task, which is rejected. Letting it yield as a save for quota does failed: another test showed that the job then lost its work although a batch job could have yielded, or the task had slack. That was undone, since unsaved work comes first. A next attempt must keep the order of victims, and count the cell's other saves in the save time. The case is part of `save-blocks-critical-task` (`TestOverrunThatSavesOnADegradedCellYieldsItsQuota`).

@@ -11,3 +11,5 @@
 **Cost.** Beside jobs with large declared states, a job with little slack is signalled and moved, and can miss its deadline.
 
 **Test.** `TestMaintenanceMovesJobsWhoseResultsTogetherWouldMissIt`.
+
+**Open.** An independent test showed that cost on real processes, beside a job that wrote nothing. It is the known issue `maintenance-counts-declared-states`. A fix was not reached.

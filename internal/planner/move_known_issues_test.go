@@ -46,3 +46,23 @@ func TestMoveFromDegradedCellKeepsTheGracePeriodThatItReserves(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "degraded-move-misjudges-signal", violation)
 }
+
+func TestMaintenanceLeavesAJobWithoutSlackBesideADeclaredState(t *testing.T) {
+	checkJobStays := func(hasNeighbor bool) error {
+		s := newTestShard(t, 3, 2)
+		s.submit("job", 500, 16*second, 70*second, asProgram, withGracePeriod(2*second), withSlowState, onCell("p0-c0"))
+		if hasNeighbor {
+			s.submit("neighbor", 500, 12*second, hour, asProgram, withSlowState, onCell("p0-c0"))
+		}
+		s.advance(11 * second)
+		s.scheduleMaintenance("p0-c0", 105*second, minute)
+		s.advance(second)
+		if move := s.tasks["job"].Move; move != nil {
+			return fmt.Errorf("move = %v, expected that the job finishes in place", move)
+		}
+		return nil
+	}
+
+	require.NoError(t, checkJobStays(false))
+	require.ExpectedFailure(t, "maintenance-counts-declared-states", checkJobStays(true))
+}

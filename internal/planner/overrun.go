@@ -53,7 +53,8 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 // mayExtendReservation reports whether a started task may get more of its cell's load. Unless it was deferred, a job runs
 // on during its move to another cell, and during a save for quota or for an evacuation that needs its stop signal.
 func mayExtendReservation(task *ledgerpb.Task) bool {
-	needsPower := task.Move.GetTarget() != "" || isSavingWithQuota(task) && task.Spec.StopGracePeriod > 0
+	isEvacuating := task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	needsPower := task.Move.GetTarget() != "" || (isSavingForQuota(task) || isEvacuating) && task.Spec.StopGracePeriod > 0
 	return task.Move == nil || needsPower && ledger.IsAccepting(task.Decision.Outcome)
 }
 

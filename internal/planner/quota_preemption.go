@@ -74,7 +74,7 @@ func (t *tenant) hasOverrunningHolder() bool {
 
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingWithQuota(task) {
+	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
 		return
 	}
 	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}

@@ -22,12 +22,6 @@ func isSavingForQuota(task *ledgerpb.Task) bool {
 	return task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 }
 
-// isSavingWithQuota reports whether the task holds quota during a save that has no target, and that its grace period can extend.
-func isSavingWithQuota(task *ledgerpb.Task) bool {
-	isEvacuating := task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
-	return isSavingForQuota(task) || isEvacuating && task.Move.Target == "" && task.Spec.StopGracePeriod > 0
-}
-
 // quotaYield is how tasks give up their quota: now, or after a wait.
 type quotaYield struct {
 	// victims holds the next revisions of the tasks that yield now.
@@ -73,7 +67,7 @@ func (p *Planner) addQuotaSave(now int64, plan *quotaYield, holder *ledgerpb.Tas
 // until the task that needs it expires, and blockingCause is that task's. It changes nothing.
 func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) (plan quotaYield) {
 	for _, holder := range holders {
-		if holder.Spec.ForbidSuspension || isSavingWithQuota(holder) {
+		if holder.Spec.ForbidSuspension || isSavingForQuota(holder) {
 			p.addQuotaSave(now, &plan, holder, slack)
 		}
 	}
@@ -87,7 +81,7 @@ func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int6
 
 // needsQuotaSave reports whether a fence of the task now would discard work that a save can still keep.
 func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
-	if isSavingWithQuota(task) {
+	if isSavingForQuota(task) {
 		return now < task.Move.StartedAt+p.estimateSaveTime(task)
 	}
 	return ledger.IsStarted(task) && !task.HasJobEnded && canSaveOnRequest(now, task) &&
