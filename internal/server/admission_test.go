@@ -24,9 +24,15 @@ func TestTenantAtItsCallLimitLeavesOtherTenantsServed(t *testing.T) {
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	flooding, other := c.newCaller("tenant"), c.tenant
 	streamCtx, endStreams := context.WithCancel(ctx)
-	for range gateway.MaxShareBytes / gateway.CallOverheadBytes {
-		require.Value(umbrav1.NewTaskServiceClient(flooding.connection).SubmitTasks(streamCtx, client.NewTokenOption(flooding.token)))
+	const streamCount = gateway.MaxShareBytes/gateway.CallOverheadBytes + 1
+	streamErrors := make(chan error, streamCount)
+	for range streamCount {
+		stream := require.Value(umbrav1.NewTaskServiceClient(flooding.connection).SubmitTasks(streamCtx, client.NewTokenOption(flooding.token)))
+		go func() { streamErrors <- getError(stream.Recv()) }()
 	}
+	// Until one stream is refused, another call could displace a stream and leave the tenant below its limit.
+	require.WaitUntil(t, "a stream has ended", func() bool { return len(streamErrors) > 0 })
+	requireCode(t, codes.ResourceExhausted, <-streamErrors)
 	for _, method := range []string{umbrav1.TaskService_ListTasks_FullMethodName, umbrav1.TaskService_WatchTasks_FullMethodName} {
 		require.WaitUntil(t, method+" is refused", func() bool { return flooding.callGRPC(ctx, method).Code() == codes.ResourceExhausted })
 	}
