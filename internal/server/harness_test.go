@@ -70,17 +70,21 @@ func startTestCluster(t *testing.T, serverCount int, options provision.Options) 
 		c.startServer(name)
 	}
 	c.connect()
+	c.waitUntilShardsAreReachable()
+	c.waitUntilReady()
+	return c
+}
+
+// waitUntilShardsAreReachable precedes calls that do not retry, since a server is ready once it reaches any shard.
+func (c *testCluster) waitUntilShardsAreReachable() {
 	for shard := range int(c.nodes["s0"].server.loadView().ShardCount) {
 		c.waitForLeader(shard)
 		for name, node := range c.nodes {
-			// Unlike a client, a test that calls a server's router does not retry.
-			require.WaitUntil(t, name+" reaches the shard's leader", func() bool {
-				return getError(node.server.shards.Query(t.Context(), uint32(shard), &shardpb.Query{})) == nil
+			require.WaitUntil(c.t, name+" reaches the shard's leader", func() bool {
+				return getError(node.server.shards.Query(c.t.Context(), uint32(shard), &shardpb.Query{})) == nil
 			})
 		}
 	}
-	c.waitUntilReady()
-	return c
 }
 
 func (c *testCluster) connect() {

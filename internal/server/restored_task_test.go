@@ -30,6 +30,7 @@ func TestRestoreWithholdsWhatAnInventoryMayChangeUntilAForcedFinish(t *testing.T
 	file := c.createBackup()
 	c.destroyServer("s0")
 	c.restoreServers(file, nil, "s0")
+	c.waitUntilShardsAreReachable()
 
 	// These clients do not retry.
 	token := client.NewTokenOption(require.Value(c.secrets.IssueToken(auth.RoleTenant, testTenant)))

@@ -182,7 +182,8 @@ func (j *testJob) RequestCheckpoint(context.Context) error {
 	}
 	j.checkpoints <- names
 	if !j.isConsistent() && !j.allowsInconsistentCalls.Load() {
-		j.t.Error("the state is not consistent during a checkpoint request")
+		_, failure := j.Instance.(driver.Imaging).DescribeImage()
+		j.t.Errorf("the state is not consistent during a checkpoint request; image failure = %q", failure)
 	}
 	j.Resume()
 	return nil
