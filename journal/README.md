@@ -447,6 +447,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
+| A restored checkpoint call was answered without an image | [bug-restored-call-precedes-engine](bug-restored-call-precedes-engine.md) |
 | A restore lost the pins of inputs | [bug-restore-loses-pins](bug-restore-loses-pins.md) |
 | A restore revived a used join token | [bug-restore-revives-join-token](bug-restore-revives-join-token.md) |
 | A rotation locked out an agent that had not yet started | [bug-rotation-strands-joined-agent](bug-rotation-strands-joined-agent.md) |

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -137,6 +138,15 @@ func (i *instance) DescribeImage() (image *ledgerpb.Image, failure string) {
 // commitImage answers a call: it returns once a checkpoint of the job within that call is acknowledged.
 func (i *instance) commitImage(ctx context.Context) error {
 	p := i.process
+	// A restored mailbox delivers its call before the engine has started the job, and a pause then saves no image.
+	for !i.sandbox.IsEngineRunning() {
+		if _, hasEnded := i.sandbox.GetUsage(); hasEnded {
+			break
+		}
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
 	err := i.gate.runUnpaused(ctx, func() error {
 		_, err := i.points.beginRequest()
 		return err
