@@ -69,8 +69,8 @@ func (p program) runOnHost(t *testing.T, inputDirectory string) *programResult {
 }
 
 func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
+	requireLongFlag(t)
 	sandboxtest.RequireManyCores(t)
-	t.Parallel()
 	acquireSlot(t, getFaultRunSlots())
 	// With no cell to move to, the first cell still has its jobs when it degrades.
 	t.Run("evacuated", func(t *testing.T) { compareProcessProgramsWithHost(t, 1, []string{"p0", "p1", "p2"}) })

@@ -257,9 +257,10 @@ func expectInterruption(t *testing.T, name string, keepsState bool, disturbed []
 	}
 }
 
+// The programs must have saved before faults at fixed times. Under SCHED_IDLE they do not while other packages' tests use every core.
 func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
+	requireLongFlag(t)
 	sandboxtest.RequireManyCores(t)
-	t.Parallel()
 	programRun{
 		serverCount: 3, endSeconds: timeoutSeconds,
 		starts: []programStart{{0, "p0-c0"}, {0.5, "p1-c0"}, {1, "p2-c0"}},
