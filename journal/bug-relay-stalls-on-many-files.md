@@ -8,6 +8,6 @@
 
 **Fix.** A call also returns the files that follow the requested one. The same task took 12 s beside other load on its cores.
 
-**Cost.** Two fields. An earlier server or agent still takes one call for each file, and so do the files that an interrupted fetch had already written. In an independent test, a leader crash during the stream raised 15 to 20 s to 68 to 86 s, with the right content. A trial that remembered the finished files took 23 to 37 s.
+**Cost.** Two fields. An earlier server or agent still takes one call for each file. [An interrupted fetch](bug-interrupted-relay-stalls.md) did too.
 
 **Tests.** `TestRelayedInputReadsConsecutiveFilesInOneCall` and `TestServerRelaysOutputsToTheCellOfTheirConsumer`.

@@ -54,6 +54,8 @@ type entry struct {
 	checksum xxh3.Uint128
 	// unpackedBytes is the only content of an entry that holds the measured size of an archive.
 	unpackedBytes atomic.Int64
+	// copiedPaths has the files that an incomplete fetch has finished. Only the attempt that fills the entry uses it.
+	copiedPaths map[string]bool
 
 	// Guarded by the cache's mutex.
 	userCount  int

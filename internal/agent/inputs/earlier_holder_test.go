@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
@@ -23,7 +24,7 @@ func (earlierHolderTree) ListEmptyDirectories() ([]string, error) {
 
 func TestCopyFromAnEarlierHolderIsIncompleteIfARelayCanCompleteIt(t *testing.T) {
 	for relay, expected := range map[*agentpb.ReadInputRequest]error{nil: nil, {}: checkpoint.ErrNoDirectoryList} {
-		if err := copyContent(earlierHolderTree{}, &agentpb.InputSource{Path: "outputs", OutputRelay: relay}, t.TempDir(), nil); !errors.Is(err, expected) {
+		if err := copyContent(earlierHolderTree{}, &agentpb.InputSource{Path: "outputs", OutputRelay: relay}, t.TempDir(), map[string]bool{}, nil); !errors.Is(err, expected) {
 			t.Errorf("error with output_relay=%v is %v, expected %v", relay, err, expected)
 		}
 	}
@@ -83,5 +84,48 @@ func TestFetchFromEarlierHoldersReadsEachFileOnce(t *testing.T) {
 	for _, name := range []string{"outputs/file", "outputs/empty"} {
 		_, err := os.Stat(filepath.Join(target.directory, name))
 		require.NoError(t, err)
+	}
+}
+
+// interruptedRelay is a network whose only source is a relay of three files. Its second read fails after one byte.
+type interruptedRelay struct {
+	earlierHolderNetwork
+	countingTree
+	readPaths []string
+}
+
+func (r *interruptedRelay) OpenRelay(context.Context, *agentpb.InputSource) Tree { return r }
+
+func (*interruptedRelay) PaceReception(context.Context, int) error { return nil }
+
+func (*interruptedRelay) ListFiles() ([]checkpoint.FileInfo, error) {
+	return []checkpoint.FileInfo{{Path: "outputs/a"}, {Path: "outputs/b"}, {Path: "outputs/c"}}, nil
+}
+
+// ReadFile returns path as the content.
+func (r *interruptedRelay) ReadFile(path string, offset int64, consume func([]byte) error) error {
+	r.readPaths = append(r.readPaths, path)
+	if len(r.readPaths) == 2 {
+		return errors.Join(consume([]byte(path[:1])), checkpoint.ErrUnreachable)
+	}
+	return consume([]byte(path[offset:]))
+}
+
+func TestInterruptedFetchSkipsItsFinishedFiles(t *testing.T) {
+	relay, target := &interruptedRelay{}, &entry{directory: t.TempDir()}
+	staging, source := NewStaging(nil, relay), &agentpb.InputSource{Path: "outputs", OutputRelay: &agentpb.ReadInputRequest{}}
+	if err := staging.fetchContent(t.Context(), target, "", source); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("error of the first fetch = %v, expected %v", err, ErrUnavailable)
+	}
+
+	require.NoError(t, staging.fetchContent(t.Context(), target, "", source))
+
+	if expected := []string{"outputs/a", "outputs/b", "outputs/b", "outputs/c"}; !slices.Equal(relay.readPaths, expected) {
+		t.Errorf("readPaths = %v, expected %v", relay.readPaths, expected)
+	}
+	for _, path := range relay.readPaths {
+		if content := require.Value(os.ReadFile(filepath.Join(target.directory, path))); string(content) != path {
+			t.Errorf("content = %q, expected %q", content, path)
+		}
 	}
 }

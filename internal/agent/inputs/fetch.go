@@ -65,7 +65,15 @@ func computeKey(tenant string, source *agentpb.InputSource) string {
 }
 
 // fetchContent fills e from the nearest source that works: this cell, a cache on its platform, or a replica.
-func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source *agentpb.InputSource) error {
+func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source *agentpb.InputSource) (err error) {
+	if e.copiedPaths == nil {
+		e.copiedPaths = map[string]bool{}
+	}
+	defer func() {
+		if err == nil {
+			e.copiedPaths = nil
+		}
+	}()
 	countReceived := func(byteCount int) error {
 		s.receivedBytes.Add(int64(byteCount))
 		return s.network.PaceReception(ctx, byteCount)
@@ -78,7 +86,7 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 			if hasAllFiles {
 				err = copyEmptyDirectories(tree, source, e.directory)
 			} else {
-				err = copyContent(tree, source, e.directory, onRead)
+				err = copyContent(tree, source, e.directory, e.copiedPaths, onRead)
 				// That error follows the last file. Another pass would cost a round trip for each.
 				hasAllFiles = errors.Is(err, checkpoint.ErrNoDirectoryList)
 			}
@@ -116,7 +124,7 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 var ErrUnavailable = errors.New("no cell serves the input")
 
 // copyContent copies the file or directory source.Path of tree to the same path in directory. It continues an earlier call.
-func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRead func(byteCount int) error) error {
+func copyContent(tree Tree, source *agentpb.InputSource, directory string, copiedPaths map[string]bool, onRead func(byteCount int) error) error {
 	files, err := tree.ListFiles()
 	if err != nil {
 		return err
@@ -127,10 +135,11 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, onRea
 	}
 	defer root.Close()
 	for _, info := range files {
-		if info.Path == source.Path || strings.HasPrefix(info.Path, source.Path+"/") {
+		if !copiedPaths[info.Path] && (info.Path == source.Path || strings.HasPrefix(info.Path, source.Path+"/")) {
 			if err := copyFile(tree, info.Path, source.Sha256, root, onRead); err != nil {
 				return err
 			}
+			copiedPaths[info.Path] = true
 		}
 	}
 	if source.Sha256 == "" {
