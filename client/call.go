@@ -74,6 +74,8 @@ type unaryCall struct {
 	failureCount   int
 	lastErr        error
 	startedAt      int64
+	// refused is the last failed attempt that its server answered, unless that server has been unreachable since.
+	refused *attempt
 	// credits is pool.resendCredits while the next attempt waits for one, and otherwise nil.
 	credits <-chan struct{}
 	// wasAnyShardAnswering is as of startedAt.
@@ -229,6 +231,15 @@ func (u *unaryCall) checkSilence() bool {
 
 func (u *unaryCall) scheduleRetry(failed *attempt) {
 	u.lastErr = failed.err
+	// A status from a server has at least the content type in its trailer, and a connection's error has no trailer.
+	switch {
+	case len(failed.trailer) > 0:
+		u.refused = failed
+	case u.refused == nil || u.refused.server == failed.server:
+		u.refused = nil
+	case status.Code(u.refused.err) == status.Code(failed.err):
+		u.lastErr = u.refused.err
+	}
 	u.awaited, u.credits = nil, nil
 	if u.shard != noShard {
 		u.client.refreshRoutes()

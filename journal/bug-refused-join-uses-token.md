@@ -8,6 +8,6 @@
 
 **Fix.** The join of a new server supersedes the lost copies before it uses its token.
 
-**Cost.** Two more reads for such a join. The refused command can still print a dead endpoint's error instead of the reason.
+**Cost.** Two more reads for such a join.
 
 **Test.** `TestJoinBetweenTwoRecoveriesLeavesItsTokenUnused`.
