@@ -272,6 +272,20 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 	return &umbrav1.AddShardResponse{Servers: current.Shards[request.Shard].Replicas}, nil
 }
 
+// selectDefaultReplicas returns as many servers as shard 0 has. A recovery or a restore can lose a server's removal and keep
+// its revocation, so a server that was revoked is the last choice, unless its answer shows that it has joined again.
+func (s *clusterService) selectDefaultReplicas(ctx context.Context, current directory.Directory) []string {
+	var revoked []string
+	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
+		if answer.err != nil && current.RevokedNodes[pki.Identity{Role: pki.RoleServer, Name: answer.name}.String()] != 0 {
+			revoked = append(revoked, answer.name)
+		}
+	}
+	replicaCount := len(current.Shards[0].Replicas)
+	selected := current.SelectReplicas(replicaCount, revoked...)
+	return append(selected, current.SelectReplicas(replicaCount-len(selected), selected...)...)
+}
+
 func (s *clusterService) foundShard(ctx context.Context, request *umbrav1.AddShardRequest) error {
 	current := s.loadView()
 	if request.Shard != current.ShardCount || request.Shard >= directory.MaxShards {
@@ -279,7 +293,7 @@ func (s *clusterService) foundShard(ctx context.Context, request *umbrav1.AddSha
 	}
 	layout := &directorypb.Shard{Replicas: request.Servers, FoundingNonce: rand.Text()}
 	if len(layout.Replicas) == 0 {
-		layout.Replicas = current.SelectReplicas(len(current.Shards[0].Replicas))
+		layout.Replicas = s.selectDefaultReplicas(ctx, current.Directory)
 	}
 	if err := checkReplicas(current.Directory, layout.Replicas); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
@@ -68,6 +70,23 @@ func TestClientsSendNoTokenToARevokedServer(t *testing.T) {
 				t.Errorf("the %s client sent its token %d times to a server with revoked=%t", language, count, isRevoked)
 			}
 		}
+	}
+}
+
+func TestNewShardOmitsARevokedSpareServer(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	spare := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_SERVER, Name: "spare", Address: c.addNode("spare").address}, t.TempDir())
+	// This is the directory after a recovery has lost the removal, and a late server has returned the revocation.
+	require.Value(c.nodes["s0"].server.updateDirectory(ctx, nil, func(edited directory.Directory) error {
+		edited.RevokeNode(spare.Identity(), time.Now())
+		return nil
+	}))
+
+	added := require.Value(c.operator.Cluster.AddShard(ctx, &umbrav1.AddShardRequest{Shard: 1}))
+
+	if expected := []string{"s0"}; !slices.Equal(added.Servers, expected) {
+		t.Errorf("servers = %v, expected %v", added.Servers, expected)
 	}
 }
 
