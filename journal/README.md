@@ -341,7 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
 | A later instance hid the loss of an earlier one's logs | [bug-later-instance-hides-log-gap](bug-later-instance-hides-log-gap.md) |
 | Downloads misread `tail=0` and an empty `--output`, and named directories in two ways | [bug-download-arguments](bug-download-arguments.md) |
-| A result that is damaged before its replication repeats the job (open) | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
+| A result that was damaged before its replication repeated the job (partly open) | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
 | Logs hung on a cell with limits of zero | [bug-logs-hang-without-heat](bug-logs-hang-without-heat.md) |
 | A cut late in a long forecast stopped a shard | [bug-long-forecast-cut-stalls-shard](bug-long-forecast-cut-stalls-shard.md) |
 | The listing of a large state exhausted a server, and could not be received | [bug-long-state-listing](bug-long-state-listing.md) |
@@ -399,6 +399,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forced recovery forked the directory | [bug-recovery-forks-directory](bug-recovery-forks-directory.md) |
 | A late server lost its removal of a server | [bug-recovery-revives-removed-server](bug-recovery-revives-removed-server.md) |
 | A join between two recoveries used up its token | [bug-refused-join-uses-token](bug-refused-join-uses-token.md) |
+| A dead server's error hid the reason for a refusal | [bug-connection-error-hides-refusal](bug-connection-error-hides-refusal.md) |
+| A new shard was given a revoked server | [bug-new-shard-selects-revoked-server](bug-new-shard-selects-revoked-server.md) |
 | A backup from before a recovery revived a revoked token | [bug-restore-after-recovery-revives-token](bug-restore-after-recovery-revives-token.md) |
 | A second restore refused every request | [bug-second-restore-fences-requests](bug-second-restore-fences-requests.md) |
 | A task ran with another artifact of its input's name | [bug-recovery-replaces-input](bug-recovery-replaces-input.md) |
@@ -547,3 +549,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A task gave up its window before it had another | [bug-window-released-without-replacement](bug-window-released-without-replacement.md) |
 | A max_duration of 0 meant no limit | [bug-zero-max-duration](bug-zero-max-duration.md) |
 | During an upgrade, an input of many files stalled its task | [bug-relay-stalls-on-many-files](bug-relay-stalls-on-many-files.md) |
+| An interrupted relay asked again for each finished file | [bug-interrupted-relay-stalls](bug-interrupted-relay-stalls.md) |

@@ -1,4 +1,4 @@
-# A result that is damaged before its replication repeats the job
+# A result that was damaged before its replication repeated the job
 
 **Found by** following a lead of an independent test.
 
@@ -6,7 +6,12 @@
 
 **Cause.** `handleUnreadableVersion` captures a lost checkpoint again, but replaces a lost result with an interruption, although the job's directories still exist.
 
-**Outcome.** Open: a fix was not reached. A second capture must replace the exit that is already on disk, which names the damaged version, and needs the staged outputs that the first capture has cleared.
-After a restart of the agent the directories are gone, and only a new run can produce the result.
+**Fix.** A replication that cannot read a result captures the same version again, and is repeated once. The capture commits only if the result tree has the same digest, so the saved exit stays valid, and a damaged working copy is never published.
+On real processes this repaired 30 MB of outputs, a result in process mode, one that lacked a declared output, and the logs of a failure.
 
-**Test.** `TestExitSurvivesDamageToItsUnreplicatedResult` is expected to fail, as `damaged-result-repeats-job`.
+**Cost.** One more capture, only after damage.
+
+**What remains.** `damaged-result-repeats-job`. No fix is possible if the job's own files are damaged too, since no copy is left.
+Two cases were not reached. A restarted agent removes the directories of a stored result. The result of a failure repeats the state of the last checkpoint, which the directories no longer hold.
+
+**Tests.** `TestExitSurvivesDamageToItsUnreplicatedResult`, which moved from the core to the agent and damages real files, and `TestResultIsNotRepairedFromAChangedWorkingCopy`. `TestExitSurvivesDamageToItsUnreplicatedResultAfterARestart` is expected to fail.

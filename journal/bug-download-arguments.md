@@ -9,6 +9,7 @@
 | The outputs of `x=y` went to `x=y`, but to `x%3Dy` in Python | `url.PathEscape` leaves `$&+:=@` | The command line encodes them too |
 
 `--label KEY=` was reported with these, and is no bug. A label may be the empty string, and that filter matches only the tasks that have such a label.
+Nor is an empty `tail=`, which returns the whole log: like an empty `stream=` or `follow=`, it means the default.
 
 **Cost.** A directory of an earlier download whose ID has one of those characters must be renamed, or is downloaded again.
 

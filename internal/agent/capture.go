@@ -149,6 +149,10 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			w.resumePoint, w.resumeWork = snapshot.Version, plan.workDone
 		}
 	}
+	if operation.Purpose == core.PurposeResult {
+		request.OnRead, request.AddedDigests, request.ExpectedResult = nil, nil, &snapshot.Result.Digest
+		w.resultRepair = &request
+	}
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	result.Content = describeSnapshot(snapshot)
 	return nil

@@ -52,6 +52,8 @@ type workspace struct {
 	initialShortageCount int64
 	// hasUnstoredResult is set from the writing of an exitRecord until the capture of the result.
 	hasUnstoredResult bool
+	// resultRepair captures the stored result again, as the same version. It is nil until this process has captured the result.
+	resultRepair *checkpoint.CaptureRequest
 	// usesTransitStorage is set once the core has admitted the unpacking ahead of a move with SharesStorage.
 	usesTransitStorage bool
 

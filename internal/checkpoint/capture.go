@@ -26,6 +26,8 @@ type CaptureRequest struct {
 	AddedDigests map[string]string
 	// KeepsEmptyDirectories exempts empty directories from that restriction.
 	KeepsEmptyDirectories bool
+	// ExpectedResult, if set, is the digest that the result tree must have. With another, the capture fails with [ErrSourceDamaged].
+	ExpectedResult *Digest
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
 	Metadata               []byte
@@ -130,6 +132,9 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 	captured, err := newRecord(request.Object, request.Version, request.Metadata, manifests)
 	if err != nil {
 		return Snapshot{}, err
+	}
+	if expected := request.ExpectedResult; expected != nil && captured.Result.Digest != *expected {
+		return Snapshot{}, fmt.Errorf("the result tree has digest %s, expected %s: %w", captured.Result.Digest, *expected, ErrSourceDamaged)
 	}
 	if request.AppendOnly == nil {
 		return captured.Snapshot, w.commit(captured)
