@@ -10,6 +10,9 @@
 
 **Cost.** One setting for each agent. An agent that will not return must be revoked.
 
-**What remains.** `rotation-omits-unstarted-agent`, for which no fix was tried. An agent that has its credentials from `cluster init` or from an earlier release has no such record, and counts only through its cells.
+**Second fix.** An earlier release recorded a join only in the audit log, so the steps read that too. Each check therefore reads the whole log of shard 0.
 
-**Test.** `TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted`. The absent agent of `TestAuthorityRotationWaitsForEveryNode` relied on the bug, and now gets its credentials offline.
+**What remains.** `rotation-omits-unstarted-agent`, whose rest was not reached. No server has a record of credentials that were issued offline, as those of `umbra dev` are.
+An audited join does not count for a name that was ever revoked, because a join with a token from before the revocation is audited although it is refused.
+
+**Test.** `TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted` and `TestAuthorityRotationWaitsForAnAgentThatJoinedAnEarlierRelease`. The absent agent of `TestAuthorityRotationWaitsForEveryNode` relied on the bug, and now gets its credentials offline.

@@ -83,6 +83,15 @@ func (n *nodeInventory) listJoinedAgents(current directory.Directory) []string {
 	})
 }
 
+// addAuditedJoins adds the nodes whose join an earlier release has recorded only in the audit log. Any revocation counts as later than such a join.
+func (n *nodeInventory) addAuditedJoins(page *shardpb.QueryResult) {
+	for _, entry := range page.Audit {
+		if _, isEnrolled := n.enrolledRevisions[entry.Record.GetTarget()]; !isEnrolled && entry.Record.GetAction() == "Join" {
+			n.enrolledRevisions[entry.Record.Target] = 0
+		}
+	}
+}
+
 func (n *nodeInventory) addCells(page *shardpb.QueryResult) {
 	for _, cell := range page.Cells {
 		if cell.Record.Agent != nil {

@@ -16,6 +16,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // publishAsHardware publishes a cell with new credentials, which have neither joined nor made a check.
@@ -69,6 +71,22 @@ func TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted(t *testing.T) {
 	requireError(t, codes.FailedPrecondition, "agent/joined", runSignStep())
 
 	c.renewCredentials(joined)
+	require.WaitUntil(t, "the step passes without the revoked agent", func() bool { return runSignStep() == nil })
+}
+
+func TestAuthorityRotationWaitsForAnAgentThatJoinedAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	audit := &ledgerpb.AuditRecord{Action: "Join", Target: "agent/earlier"}
+	require.NoError(t, c.nodes["s0"].server.shards.UpdateSetting(ctx, 0, audit, ledger.JoinKeyPrefix+"token", func([]byte) ([]byte, error) { return []byte("public key"), nil }))
+	require.Value(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_TRUST}))
+	runSignStep := func() error {
+		return getError(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_SIGN}))
+	}
+
+	requireError(t, codes.FailedPrecondition, "agent/earlier", runSignStep())
+
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "earlier", Force: true}))
 	require.WaitUntil(t, "the step passes without the revoked agent", func() bool { return runSignStep() == nil })
 }
 

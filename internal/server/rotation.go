@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // renewalLog remembers each node's last renewal check. It is not stored: a
@@ -127,6 +128,9 @@ func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) er
 func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
+		return err
+	}
+	if err := s.shards.QueryEveryPage(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Audit{}}, nodes.addAuditedJoins); err != nil {
 		return err
 	}
 	required := slices.Concat(slices.Collect(maps.Keys(nodes.mayCellRun)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)), nodes.listJoinedAgents(current))
