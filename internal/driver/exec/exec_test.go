@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -157,6 +158,8 @@ type testJob struct {
 	onCheckpoint            func()
 	allowsInconsistentCalls atomic.Bool
 	savedLogs               map[string]string
+	// startup holds a request until Instance is assigned, since a restored mailbox delivers one during Start.
+	startup sync.WaitGroup
 }
 
 func (j *testJob) NotifyEnd() { j.hasEnded.Store(true) }
@@ -174,6 +177,7 @@ func (j *testJob) GetLeaseExpiry() time.Time {
 }
 
 func (j *testJob) RequestCheckpoint(context.Context) error {
+	j.startup.Wait()
 	time.Sleep(time.Duration(j.checkpointDelay.Load()))
 	names := j.pause()
 	j.checkpointedState.Store(j.readState("state"))
@@ -260,6 +264,8 @@ func newTestJob(t testing.TB, task *ledgerpb.Task) *testJob {
 
 func (j *testJob) start(d *Driver) {
 	j.t.Helper()
+	j.startup.Add(1)
+	defer j.startup.Done()
 	var err error
 	j.Instance, err = d.Start(j.t.Context(), j.Job)
 	require.NoError(j.t, err)
