@@ -21,6 +21,7 @@ func TestRestoredOwnerCreatesNoTaskForATransferredRequestID(t *testing.T) {
 	file := c.createBackup()
 	c.destroyServer("s0")
 	c.restoreServers(file, nil, "s0")
+	c.waitUntilShardsAreReachable()
 
 	for index, expectedOwner := range []uint32{2, 1} {
 		entry := &submission.Entry{Command: &ledgerpb.SubmitCommand{Tenant: testTenant, RequestId: requestIDs[index], Spec: transferred.Spec}}
