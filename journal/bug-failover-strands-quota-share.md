@@ -11,3 +11,5 @@
 **Cost.** With three or more shards, each visit of a tenant takes two more reads and up to two more writes on shard 0. An earlier release would raise a share without its bound, so no bound exists before version 3 of the directory. Until then such a share stays unused even without a change of leader.
 
 **Test.** `server.TestNewLeaderRecoversTheShareInTransitToADeadShard`.
+
+**Open.** That test failed under load when another shard's leader took over the shares while shard 0 restarted. Shard 0 then discards every bound, since that leader may have raised the dead shard's share. A fix of this case, `two-outages-strand-quota-share`, was not reached. `quota.TestShareInTransitToADeadShardReturnsAfterAnOutageOfShardZero` shows it.

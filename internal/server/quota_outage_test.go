@@ -37,11 +37,15 @@ func TestQuotaSharesMoveWhileAnotherShardIsDown(t *testing.T) {
 
 func TestNewLeaderRecoversTheShareInTransitToADeadShard(t *testing.T) {
 	t.Parallel()
-	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+	c, ctx := startTestCluster(t, 1, provision.Options{Platforms: []string{"p0", "p2"}}), t.Context()
 	c.joinServer("s1")
-	c.addShard(2, []string{"s1"}, "p4")
+	c.joinServer("s2")
+	c.addShard(1, []string{"s1"}, "p1", "p3")
+	c.addShard(2, []string{"s2"}, "p4")
 	require.WaitUntil(t, "the directory has version 3", c.nodes["s0"].server.hasVersion3)
 	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
+	c.killServer("s2")
+	// The leader of shard 1 would take over the shares while shard 0 restarts, which invalidates the usage bounds.
 	c.killServer("s1")
 	server := c.nodes["s0"].server
 	// The leader has lowered a share for a waiter of the dead shard.
@@ -52,6 +56,11 @@ func TestNewLeaderRecoversTheShareInTransitToADeadShard(t *testing.T) {
 
 	c.startServer("s0")
 
+	require.WaitUntil(t, "shard 0 has 300 W", func() bool {
+		accounts, err := c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 1)
+		return err == nil && accounts[0].Share.RunningPower == 300e3
+	})
+	c.startServer("s1")
 	require.WaitUntil(t, "the available shards have 600 W", func() bool {
 		accounts, err := c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2)
 		return err == nil && accounts[0].Share.RunningPower+accounts[1].Share.RunningPower == 600e3

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -145,6 +146,26 @@ func TestShardZeroDistrustsTheBoundOfAShardThatGainedQuotaWithoutIt(t *testing.T
 
 	c.expectTask(2, "job", "running 1")
 	c.expectTask(0, "waiter", "waiting 0")
+}
+
+func TestShareInTransitToADeadShardReturnsAfterAnOutageOfShardZero(t *testing.T) {
+	checkSharesAfterOutage := func(outageDuration int64) error {
+		c := newTestCluster(t, 3, 900)
+		lowered := proto.CloneOf(c.states[0].Quota(testTenant))
+		lowered.RunningPower = 100 * watt
+		c.executeCommand(0, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: lowered}})
+		c.isolateShards(1)
+		c.advanceTime(outageDuration)
+		c.isolateShards(0, 1)
+		c.advanceTime(5 * second)
+		if power := c.states[0].Quota(testTenant).RunningPower + c.states[1].Quota(testTenant).RunningPower; power != 600*watt {
+			return fmt.Errorf("the available shards have %d mW, expected 600 W", power)
+		}
+		return nil
+	}
+
+	require.NoError(t, checkSharesAfterOutage(0))
+	require.ExpectedFailure(t, "two-outages-strand-quota-share", checkSharesAfterOutage(second))
 }
 
 func TestShardZeroReleasesTheSharesOfADefaultQuotaThatMovedWithoutIt(t *testing.T) {
