@@ -61,6 +61,7 @@ type Cell struct {
 	hasSchedule    bool
 	sequence       uint64
 	flags          *agentpb.ScheduleFlags
+	isDegraded     bool
 
 	lastReportNumber uint64
 	// reporters maps a report's number to the job that awaits its result.
@@ -135,6 +136,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
+		c.isDegraded = update.Record.Telemetry.GetDegraded()
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}
