@@ -120,7 +120,12 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 	}
 	spec, cell, extraWork := task.Spec, p.fleet.cells.Get(task.Cell), task.ExtraWork
 	runTime := computeRunTime(now, task)
-	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
+	maxExtension := computeExtension(now, spec, runTime)
+	if booking, _ := p.findOverrunEvictor(now, task); booking != nil && task.Move == nil {
+		// Only the progress report at the end of an extension schedules the eviction, and must precede the save time.
+		maxExtension = min(maxExtension, lifecycle.MinOverrunStep)
+	}
+	for extension := maxExtension; extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
 		task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
 		if !p.limitExtension(task, runTime) {
 			break

@@ -108,26 +108,37 @@ func (c *cellPlan) extendOverrunOccupations() {
 	}
 }
 
-// scheduleOverrunEviction schedules the eviction of task, a new record of an overrunning job,
-// if it must yield its memory to a window that begins within its next extension and its save time.
+// scheduleOverrunEviction schedules the eviction of task, a new record of an overrunning job, for the result of findOverrunEvictor.
 func (p *Planner) scheduleOverrunEviction(now int64, task *ledgerpb.Task) {
+	if booking, missingBytes := p.findOverrunEvictor(now, task); booking != nil {
+		p.addEvictor(task, booking.Id)
+		p.deferOrStop(now, task, newMemoryEvictionCause(task, missingBytes))
+	}
+}
+
+// findOverrunEvictor returns the booking to which an overrunning job has yet to yield its memory, if its
+// window begins within the job's next extension and its save time, and the memory that it lacks. Otherwise it returns nil.
+func (p *Planner) findOverrunEvictor(now int64, task *ledgerpb.Task) (evictor *ledgerpb.Task, missingBytes int64) {
 	if task.Spec.MemoryBytes == 0 || p.findEvictionTime(now, task) != Never {
-		return
+		return nil, 0
 	}
 	cell := p.state.Cell(task.Cell)
 	end := now + computeExtension(now, task.Spec, computeRunTime(now, task)) + getStopReserve(task.Spec) + p.estimateSaveTime(task)
-	start := max(now, ledger.GetOccupation(p.state.Task(task.Id), task.Cell).End)
-	shortfall, time := cell.Timeline.FindShortfall(timeline.Grant{Start: start, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
+	start, findShortage := max(now, ledger.GetOccupation(p.state.Task(task.Id), task.Cell).End), cell.Timeline.FindShortfall
+	if start == Never {
+		// The timeline contains the memory of an uncovered instance at all times.
+		start, findShortage = now, cell.Timeline.FindConflict
+	}
+	shortfall, time := findShortage(timeline.Grant{Start: start, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
 	if time >= end {
-		return
+		return nil, 0
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
 	for booking := range cell.Tasks() {
 		if ledger.HasAdvanceReservation(booking) && booking.Reservation[0].Start == time && mustYieldMemory(task, booking) &&
 			isMemoryVictim(cell, task, booking, shortfall.GetDeficit()) {
-			p.addEvictor(task, booking.Id)
-			p.deferOrStop(now, task, newMemoryEvictionCause(task, shortfall.GetDeficit()))
-			return
+			return booking, shortfall.GetDeficit()
 		}
 	}
+	return nil, 0
 }

@@ -135,5 +135,46 @@ func TestResumedOverrunGetsItsSaveTimeBeforeABooking(t *testing.T) {
 	}
 
 	require.NoError(t, checkSaveTime(false))
-	require.ExpectedFailure(t, "resumed-overrun-misses-save-time", checkSaveTime(true))
+	require.NoError(t, checkSaveTime(true))
+}
+
+func TestOverrunSavesBeforeABookingAfterAnySuspension(t *testing.T) {
+	for name, suspend := range map[string]func(s *testShard, duration int64){
+		"quota": func(s *testShard, duration int64) {
+			s.submit("short", 800, duration, hour, onPlatform("p1"))
+			s.advanceEndless("job", duration)
+		},
+		"cut": func(s *testShard, duration int64) {
+			s.publish("p0-c0", 300)
+			s.advanceEndless("job", duration)
+			s.publish("p0-c0", 2000)
+		},
+	} {
+		for _, hasBacklog := range []bool{false, true} {
+			for duration := int64(4 * second); duration <= 28*second; duration += 2 * second {
+				t.Run(fmt.Sprint(name, "/has_backlog=", hasBacklog, "/duration=", duration), func(t *testing.T) {
+					s := newShardWithOverrun(t, 0, withGracePeriod(12*second), withMemory(cellMemory), withSmallState)
+					start := s.now + minute
+					s.submit("other/booking", 100, 5*second, minute+6500, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+					if hasBacklog {
+						s.submit("other/waiter", 1900, 10*minute, 3*hour, asBatch, withMemory(cellMemory), onPlatform("p0"), startingAt(start-20*second))
+					}
+					s.advanceEndless("job", 26*second)
+					suspend(s, duration)
+					for s.now < start && s.sumPower("job") == 0 {
+						s.advanceEndless("job", 50)
+					}
+
+					s.awaitSave("job", max(lifecycle.MinOverrunStep+100, start-15*second-s.now))
+
+					expectEqual(t, "power of the saving job", s.sumPower("job"), 800)
+					if end := lifecycle.GetReservationEnd(s.tasks["job"]); end < min(start, s.now+12*second) {
+						t.Errorf("the reservation ends %d ms after the signal, expected the grace period or the time until the booking", end-s.now)
+					}
+					s.advanceEndless("job", start+100-s.now)
+					s.expectStatus("other/booking", pb.Status_STATUS_STARTED)
+				})
+			}
+		}
+	}
 }
