@@ -217,6 +217,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |
 | A slow move for an announced cut was never aborted | [bug-announced-cut-stalls-move](bug-announced-cut-stalls-move.md) |
+| A short cut during a drain discarded a job's unsaved work | [bug-short-cut-discards-grace-period](bug-short-cut-discards-grace-period.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
@@ -263,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job kept its quota from a waiting task | [bug-overrun-keeps-quota](bug-overrun-keeps-quota.md) |
 | An overrunning job restarted every second | [bug-overrun-restart-loop](bug-overrun-restart-loop.md) |
 | An overrunning job got half of its grace period | [bug-late-overrun-signal](bug-late-overrun-signal.md) |
+| A resumed overrunning job got its stop signal too late | [bug-resumed-overrun-misses-save-time](bug-resumed-overrun-misses-save-time.md) |
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
 | A task starts on a shard that its cancellation has not reached | [bug-start-overtakes-cancellation](bug-start-overtakes-cancellation.md) |

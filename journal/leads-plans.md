@@ -18,7 +18,6 @@ The size of `ListDecisions` after a commit loop was not measured, because that l
 
 ## Seen, but not examined
 
-- A started task on a wholly silent platform stayed suspended for over 110 s past its deadline, as in 0.1.0. The planner waits for the platform's timeout.
 - A task of 1 s whose only window began within 3 s of its deadline was rejected.
 - A synthetic job 1.2 s from its end was rejected when its cell degraded.
 - A deferral can carry the reason `WITHIN_BUDGET` or `RESERVATION_EXTENDED`.

@@ -27,6 +27,14 @@ only leaves the work on the cell that is expected to die. No acknowledged checkp
 
 The rejection is explicit, and the task keeps its last checkpoint for a requeue.
 
+## A task on a silent platform outlasts its deadline
+
+`silent-platform-outlasts-deadline`, seen by an independent test of the planner: a started task stayed suspended for over 110 s past its deadline, as in 0.1.0.
+An accepted task has no rejection timer. Once its recovery window has passed, only the platform's return or its timeout ends it. It shows as suspended because its reservation is over.
+
+One attempt had `recoverTask` reject such a task at its deadline. `TestTaskOnSilentPlatformEndsAtItsDeadline` then no longer showed the issue, but `TestJobEndCountsIfItsPlatformReturnsAfterTheDeadline` failed.
+Jobs keep running through a link outage, so the rejection discards the result of every job that has finished in time, and the leader cannot tell those from the others. That is worse than a late decision, so the attempt was not kept.
+
 ## Reception exceeds the heat limit by under 1 W
 
 `reception-exceeds-heat`. Two attempts ran on real processes, with two cases.
@@ -55,7 +63,7 @@ The choice there is between a fraction of a watt and the state on the cell.
 - After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
 - A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
 - A move without a target ends in a fence, whatever the limit does.
-- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. An independent test of moves found that as `short-cut-discards-grace-period`. A fix was not reached. A healthy source could wait out the grace period, which would delay every such move under a lasting cut.
+- With nothing to pre-copy, the handoff commits within 0.1 s of a cut. Only the drain of a healthy cell [waits for the power](bug-short-cut-discards-grace-period.md), for up to 10 s. A degraded cell may die meanwhile, and a rebalancing may have an eviction ahead.
 
 ## A move outlasts its deadline
 

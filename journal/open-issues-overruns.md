@@ -6,7 +6,6 @@ A fix was not reached unless the row names an attempt. The causes come from read
 | Issue | Symptom | Cause | Proposed fix | Test |
 | --- | --- | --- | --- | --- |
 | `distant-window-takes-quota-of-overrun` | A job is suspended for a window 10 minutes ahead. | `mustOfferQuota` ends the extension for any waiter, also of another shard, and its window then holds the quota. | [One attempt failed](bug-distant-window-takes-quota-at-extension-end.md). Let the waiter reserve, and let overruns use that quota until its window. | `TestSuspendableOverrunKeepsItsQuotaFromADistantWindow`, `quota.TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard` |
-| `resumed-overrun-misses-save-time` | A job that resumed 17 s before a booking got 3.6 s of its grace period of 12 s, and lost 39 s of work. Release c299a07 rejects the booking instead. | Only a progress report reaches `scheduleOverrunEviction`. A resumption gets an ordinary extension, which outlasts the save time. | Schedule the eviction in `resumeOverrun` and in the retry. An attempt in the retry alone did not help. | `TestResumedOverrunGetsItsSaveTimeBeforeABooking` |
 | `overrun-hides-preemption` | A critical job that lost an overrun is rejected although it could drop a batch job. | After a veto, `nominateOtherPreemption` only postpones, and only in the last window. | [Evicting in that window failed](bug-last-window-eviction-is-futile.md). Store the lost run time, and preempt early enough for it. | `TestCriticalJobThatLostItsOverrunEvictsOnAnotherCell` |
 | `lost-overrun-repeats-postponement` | A job of 2 s started 36 times in 2 minutes, and was rejected. | It postpones a job for its duration only, so that job stops each of its overruns. | Count the lost overruns, and preempt nothing after a few. A second run may be faster, so one loss proves nothing. | `TestJobThatLostItsOverrunDoesNotRepeatAPostponement` |
 
