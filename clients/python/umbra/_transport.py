@@ -243,9 +243,12 @@ class Transport:
 
         Once every server has failed, it backs off and doubles the silence timeout, so that a slow call completes.
         It fails at once if no server has a trusted certificate.
+        A connection error does not replace the refusal, with the same code, of a server that is still reachable.
         """
         progress_time, failure_count = time.monotonic(), 0
         untrusted_indexes: set[int] = set()
+        refusal: UmbraError | None = None
+        refusal_index = 0
         while True:
             index, round_count = self._preferred_index, min(failure_count // len(self._servers), 10)
             max_timeout = max(silence_timeout, min(self._retry_timeout, deadline - time.monotonic()))
@@ -253,7 +256,7 @@ class Transport:
             try:
                 for message in attempt(self._servers[index], timeout):
                     yield message
-                    progress_time, failure_count = time.monotonic(), 0
+                    progress_time, failure_count, refusal = time.monotonic(), 0, None
                 return
             except UmbraError as error:
                 is_untrusted = isinstance(error, CertificateError)
@@ -262,12 +265,17 @@ class Transport:
                 if not (error.is_retryable or is_untrusted) or len(untrusted_indexes) == len(self._servers):
                     raise
                 self._preferred_index = (index + 1) % len(self._servers)
+                if not (is_untrusted or isinstance(error.__cause__, OSError | HTTPException)):
+                    refusal, refusal_index = error, index
+                elif index == refusal_index:
+                    refusal = None
+                cause = refusal if refusal and refusal.code == error.code else error
                 if time.monotonic() > deadline and not is_untrusted:
-                    raise TimeoutError(f"the timeout has passed, and the last attempt failed with {error}") from error
+                    raise TimeoutError(f"the timeout has passed, and the last attempt failed with {cause}") from cause
                 failure_count += 1
                 is_overdue = time.monotonic() - progress_time > self._retry_timeout
                 # The error of a server that may recover says that the call is worth repeating.
                 if failure_count >= len(self._servers) and is_overdue and not is_untrusted:
-                    raise
+                    raise cause from cause.__cause__
                 if failure_count % len(self._servers) == 0 or error.code == "resource_exhausted":
                     time.sleep(random.uniform(0, min(MAX_BACKOFF_SECONDS, 0.05 * 2**round_count)))

@@ -1,0 +1,56 @@
+"""Tests of which error a call raises once every server has failed."""
+
+import math
+import unittest
+from collections.abc import Iterator
+from unittest import mock
+
+from umbra._model import Message
+from umbra._transport import Server, Transport, UmbraError
+
+REFUSAL = UmbraError("unavailable", "recover shard 1")
+
+
+def create_connection_error() -> UmbraError:
+    """Return the error of Server.post for a refused connection."""
+    with mock.patch("umbra._transport.HTTPSConnection") as connection_class:
+        connection_class.return_value = mock.Mock(sock=None, connect=mock.Mock(side_effect=ConnectionRefusedError))
+        try:
+            with Server("server", mock.Mock(), mock.Mock()).post("", {}, b"", 1):
+                raise AssertionError("post succeeded, expected a connection error")
+        except UmbraError as error:
+            return error
+
+
+def run_attempts(results: list[UmbraError | Message], deadline: float = math.inf) -> None:
+    """Call two servers that yield or raise results in order. The clock passes every timeout at the last result."""
+
+    def attempt(_server: Server, _timeout: float) -> Iterator[Message]:
+        while not isinstance(result := results.pop(0), UmbraError):
+            yield result
+        raise result
+
+    with mock.patch("umbra._transport.ssl"), mock.patch("umbra._transport.time") as clock:
+        clock.monotonic = lambda: 0 if results else 100
+        transport = Transport(["first:1", "second:1"], mock.Mock(), "token", retry_timeout=1)
+        list(transport._retry(attempt, 1, deadline))
+
+
+class RefusalTest(unittest.TestCase):
+    def test_connection_error_replaces_only_an_obsolete_refusal(self) -> None:
+        unreachable = create_connection_error()
+        cases: dict[str, tuple[list[UmbraError | Message], UmbraError]] = {
+            "another server is unreachable": ([REFUSAL, unreachable], REFUSAL),
+            "the same server is unreachable": ([REFUSAL, unreachable, unreachable, unreachable], unreachable),
+            "a stream has continued": ([REFUSAL, {}, unreachable, unreachable], unreachable),
+            "the codes differ": ([UmbraError("resource_exhausted", "overload"), unreachable], unreachable),
+        }
+        for name, (results, expected) in cases.items():
+            with self.subTest(name):
+                with self.assertRaises(UmbraError) as raised:
+                    run_attempts(results)
+                self.assertIs(raised.exception, expected)
+
+    def test_timeout_names_the_refusal(self) -> None:
+        with self.assertRaisesRegex(TimeoutError, REFUSAL.message):
+            run_attempts([REFUSAL, create_connection_error()], deadline=1)
