@@ -305,6 +305,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Any refusal let a cell unpack without a reservation | [bug-refused-unpacking-report](bug-refused-unpacking-report.md) |
 | A former sole voter outside its group led alone | [bug-removed-sole-voter-leads-alone](bug-removed-sole-voter-leads-alone.md) |
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
+| A full disk hid the success of a job in process mode | [bug-full-disk-hides-process-exit](bug-full-disk-hides-process-exit.md) |
 | A full disk failed the request for the epoch in process mode | [bug-full-disk-fails-epoch-request](bug-full-disk-fails-epoch-request.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
@@ -418,6 +419,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The scenario report misstated cuts and pauses | [bug-report-misstates-cuts-and-pauses](bug-report-misstates-cuts-and-pauses.md) |
 | A request ID without a task stayed tied to one shard | [bug-request-id-tied-to-shard](bug-request-id-tied-to-shard.md) |
 | A requeue counted lost work as done | [bug-requeue-counts-lost-work](bug-requeue-counts-lost-work.md) |
+| A requeue estimates the last possible start | [bug-requeue-misstates-start](bug-requeue-misstates-start.md) |
 | A requeue was refused after an upgrade | [bug-requeue-refused-after-upgrade](bug-requeue-refused-after-upgrade.md) |
 | A requeued job produced its committed outputs again | [bug-requeue-repeats-outputs](bug-requeue-repeats-outputs.md) |
 | A requeue bypassed the pause and the approval | [bug-requeue-skips-admission](bug-requeue-skips-admission.md) |
@@ -452,6 +454,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
+| A restored checkpoint call denied its commit | [bug-restored-call-denies-commit](bug-restored-call-denies-commit.md) |
 | A restored checkpoint call was answered without an image | [bug-restored-call-precedes-engine](bug-restored-call-precedes-engine.md) |
 | A restore lost the pins of inputs | [bug-restore-loses-pins](bug-restore-loses-pins.md) |
 | A restore revived a used join token | [bug-restore-revives-join-token](bug-restore-revives-join-token.md) |

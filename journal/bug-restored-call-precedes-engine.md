@@ -8,4 +8,4 @@
 
 **Cost.** A call in the first second of an instance can take up to a second longer.
 
-**Test.** That test shows the bug only by timing.
+**Test.** `TestRestoredCallHoldsItsJobBeforeTheEngineStarts`.

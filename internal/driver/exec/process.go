@@ -138,6 +138,13 @@ func (i *instance) DescribeImage() (image *ledgerpb.Image, failure string) {
 // commitImage answers a call: it returns once a checkpoint of the job within that call is acknowledged.
 func (i *instance) commitImage(ctx context.Context) error {
 	p := i.process
+	err := i.gate.runUnpaused(ctx, func() error {
+		_, err := i.points.beginRequest()
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	// A restored mailbox delivers its call before the engine has started the job, and a pause then saves no image.
 	for !i.sandbox.IsEngineRunning() {
 		if _, hasEnded := i.sandbox.GetUsage(); hasEnded {
@@ -146,13 +153,6 @@ func (i *instance) commitImage(ctx context.Context) error {
 		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			return ctx.Err()
 		}
-	}
-	err := i.gate.runUnpaused(ctx, func() error {
-		_, err := i.points.beginRequest()
-		return err
-	})
-	if err != nil {
-		return err
 	}
 	p.mutex.Lock()
 	failureCount := p.failureCount

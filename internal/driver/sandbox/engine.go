@@ -113,6 +113,9 @@ func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
 	if exit := readGuestExit(); exit != nil {
 		return exit
 	}
+	if processID == kernelID && status.ExitStatus() == unrecordedSuccessStatus {
+		return &Exit{}
+	}
 	description := fmt.Sprint("exit status ", status.ExitStatus())
 	if status.Signaled() {
 		description = status.Signal().String()

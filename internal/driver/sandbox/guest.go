@@ -24,6 +24,9 @@ const guestName = "umbra-guest"
 // As arguments, the secrets among them would show in a listing of the job's processes.
 const variablePrefix = "JOB_"
 
+// unrecordedSuccessStatus is the exit status of process 1, and so of the engine, if the command has succeeded and the disk refuses ExitFileName.
+const unrecordedSuccessStatus = 77
+
 // guestSetup is the second argument. The job's command follows.
 type guestSetup struct {
 	MaxBodyBytes int64
@@ -85,7 +88,11 @@ func runGuest(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(mailboxDirectory+"/"+ExitFileName, record, 0o644)
+	err = os.WriteFile(mailboxDirectory+"/"+ExitFileName, record, 0o644)
+	if err != nil && exit == (guestExit{}) {
+		os.Exit(unrecordedSuccessStatus)
+	}
+	return err
 }
 
 // newGuestHandler answers requests for the epoch, and passes the others to proxy, which needs space on the disk.

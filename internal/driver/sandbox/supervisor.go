@@ -165,7 +165,9 @@ func (s *supervisor) superviseJob() Exit {
 			if exit := s.collectChildren(); exit != nil {
 				return *exit
 			}
-			continue
+			if s.engine == nil || !s.directive.IsHeld { // The launcher's exit begins a hold.
+				continue
+			}
 		}
 		delay, exit := s.applyDirective()
 		if exit != nil {
@@ -185,7 +187,8 @@ func (s *supervisor) superviseJob() Exit {
 // applyDirective runs or stops the job, and returns when to call it again.
 func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	hasPower := s.directive.Share > 0 && readMonotonicClock() < s.directive.ExpiresAt
-	isHeldOrPaused := s.directive.IsHeld || s.directive.PauseNumber != 0
+	// A hold does not delay the engine's launch, since the call that holds the job needs an image.
+	isHeldOrPaused := s.directive.IsHeld && (s.engine == nil || s.engine.isRunning) || s.directive.PauseNumber != 0
 	if s.engine != nil {
 		if exit := s.engine.checkRestoreTime(s.setup.Engine.RestoreTimeout); exit != nil {
 			return 0, exit
