@@ -12,5 +12,10 @@ The settings `restore/new-disks/` record the latter.
 
 **Cost.** The inventories wait for two transfers of each recovery point that has staged outputs. If the copy fails while two disks are new or missing, committed outputs may have one copy until the repair after `finish`.
 
-**Tests.** `TestRestoreKeepsOutputsOfACheckpointThatLostTwoHolders`, `TestRestoreAdoptsAnUncopiedVersionIfTwoDisksAreLost` and `TestRestoreCopiesAndAdoptsAVersionThatOnlyItsCellHolds`.
+**Second case.** If the third cell disconnected during the copy, a plain `finish` still discarded the version. It now refuses, and names that cell, whose return lets the task adopt the version. If the cell is dead, `finish` needs `--force`.
+
+**What remains.** `restore-discards-last-copy`. With `--force` no fix is possible: the same commands arise from an unacknowledged version on a dead cell, [whose adoption loses committed outputs](bug-restore-adopts-version-of-dead-cell.md).
+Counting the cells that the backup lacks caused that bug too. Refusing a cancellation meanwhile was not tried.
+
+**Tests.** `TestFinishWaitsForTheUnreachableHolderOfALastCopy`, `TestRestoreKeepsOutputsOfACheckpointThatLostTwoHolders`, `TestRestoreAdoptsAnUncopiedVersionIfTwoDisksAreLost` and `TestRestoreCopiesAndAdoptsAVersionThatOnlyItsCellHolds`.
 `TestRestoreKeepsTheCheckpointBehindAVersionWithOneCopy` now also sends the inventories that follow the failed fetches.

@@ -110,7 +110,8 @@ func TestRestoreKeepsTheCheckpointIfTheCopyOfAnUnacknowledgedVersionFails(t *tes
 	}
 }
 
-func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.T) {
+// newShardWithUnreachableLastCopy returns a restored shard whose task has the only copy of its checkpoint on a disconnected cell.
+func newShardWithUnreachableLastCopy(t *testing.T) (*testShard, *pb.Task) {
 	s := newTestShard(t, 5, 1)
 	task := s.submit("job", 100, minute, 10*hour, asProgram)
 	s.restore(minute)
@@ -123,6 +124,26 @@ func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.
 
 	// p0-c0 has the third copy on an intact disk, and is partitioned.
 	s.advanceHearing(30*second, "p1-c0", "p2-c0", "p3-c0", "p4-c0")
+	return s, task
+}
+
+func TestFinishWaitsForTheUnreachableHolderOfALastCopy(t *testing.T) {
+	s, task := newShardWithUnreachableLastCopy(t)
+	// Both fetches have failed.
+	for _, cell := range []string{"p1-c0", "p2-c0"} {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{newStoredCheckpoint(task, 1, 1, 1)}})
+	}
+
+	s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "cell p0-c0 is not connected")
+	s.advanceHearing(5*second, "p0-c0", "p1-c0", "p2-c0", "p3-c0", "p4-c0")
+	s.execute(newFinishCommand(false))
+
+	expectEqual(t, "reconciling", s.state.IsReconciling(), false)
+	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
+}
+
+func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.T) {
+	s, _ := newShardWithUnreachableLastCopy(t)
 	s.execute(newFinishCommand(true))
 
 	var violation error

@@ -226,10 +226,34 @@ func isUnacknowledged(version, earlier *ledgerpb.ListedVersion, unlistedDiskCoun
 	return haveCommonHolder(version, earlier) && uint64(len(version.Holders))+unlistedDiskCount < ledger.RequiredCopies
 }
 
-// countUnlistedDisks counts the cells without an inventory, and those whose disk was replaced. It returns at least 1.
-// The latter do not count if no holder of version is connected, since its adoption would then leave the earlier outputs without a copy.
-func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) (count uint64) {
-	if slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }) {
+// countUnlistedDisks counts the disks that may have had a copy of version.
+// Replaced disks do not count if no holder of version is connected, since its adoption would then leave the earlier outputs without a copy.
+func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) uint64 {
+	return m.countMissingDisks(slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }))
+}
+
+// findAwaitedHolder returns a task that would adopt another version if the named cell were connected, or nil.
+func (m *Manager) findAwaitedHolder() (_ *ledgerpb.Task, cellName string) {
+	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+		task := m.findListedTask(setting)
+		if task == nil {
+			continue
+		}
+		candidates, _ := m.listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
+		if len(candidates) == 0 {
+			continue
+		}
+		version := m.chooseCheckpoint(task, candidates, func(*ledgerpb.ListedVersion) uint64 { return m.countMissingDisks(true) })
+		if version != nil && version != m.chooseCheckpoint(task, candidates, m.countUnlistedDisks) {
+			return task, version.Holders[0].Cell
+		}
+	}
+	return nil, ""
+}
+
+// countMissingDisks counts the cells without an inventory and, with includesReplaced, those whose disk was replaced. It returns at least 1.
+func (m *Manager) countMissingDisks(includesReplaced bool) (count uint64) {
+	if includesReplaced {
 		for _, setting := range listSettings(m.state, ledger.NewDiskPrefix) {
 			if string(setting.Value) == "true" {
 				count++

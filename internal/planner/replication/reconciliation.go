@@ -244,6 +244,10 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
+	if task, cellName := m.findAwaitedHolder(); task != nil && !command.Force {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %s is not connected, and may have the last copy of a checkpoint of task %q of tenant %q; "+
+			"wait for it, or force the restore to finish", cellName, task.RequestId, task.Tenant)
+	}
 	if !m.committer.HasVersion3() && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) ||
 		slices.ContainsFunc(listSettings(m.state, deferredCellPrefix), m.isInventoryDeferred) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "outcomes, requeues and updates since the backup are kept only once every server runs this release; "+
