@@ -10,6 +10,10 @@
 
 **Cost.** Two scans of the unfinished tasks in `finish`, and deletions wait for it.
 
-**What remains.** `restore-delays-pins`, for which no fix was tried. The pins return only at `finish`. Before that, expiry pauses for a day at most, and a shard that was not restored neither pauses expiry nor refuses a deletion.
+**Second case.** A shard that was not restored, or had already finished, let the input of a lost requeue go before an inventory repeated that. Now no pin is lowered while any shard reconciles, and
+the shards with every inventory finish only after the others. So one missing cell delays every restored shard.
 
-**Test.** `TestFinishRestoresThePinsOfAnotherShardsTask` and `TestArtifactIsDeletedOnlyAfterTheRestoreIsFinished`.
+**What remains.** `restore-delays-pins`. Lost pins return only at `finish`, which is harmless on a restored shard, because that deletes nothing. But another shard may have released a pin at the end of a task that a recovery then undoes.
+No complete fix is possible, since the input may be gone before the recovery. Pinning it earlier than `finish` was not tried.
+
+**Test.** `TestNoShardReleasesAPinDuringARestore`, `TestNoShardResumesExpiryWhileAnotherLacksAnInventory`, `TestFinishRestoresThePinsOfAnotherShardsTask` and `TestArtifactIsDeletedOnlyAfterTheRestoreIsFinished`.

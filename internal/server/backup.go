@@ -145,12 +145,17 @@ func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.Audit
 	if err != nil {
 		return err
 	}
-	var shards []uint32
+	var incompleteShards, completeShards []uint32
 	for _, report := range reports {
-		if report.FinishTime == nil {
-			shards = append(shards, report.Shard)
+		switch {
+		case report.FinishTime != nil:
+		case report.CellsWithoutInventory > 0:
+			incompleteShards = append(incompleteShards, report.Shard)
+		default:
+			completeShards = append(completeShards, report.Shard)
 		}
 	}
+	shards := slices.Concat(incompleteShards, completeShards)
 	if err := s.submissions.RepairEveryPointer(ctx, shards); err != nil {
 		return err
 	}
@@ -160,18 +165,21 @@ func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.Audit
 	if err := s.spreadEpochFloor(ctx, shards); err != nil {
 		return err
 	}
-	// The pins must precede the finish, which resumes expiry.
+	// An inventory may repeat a requeue, whose inputs need their pins before the finish of their own shard resumes expiry.
 	data := &dataRelay{s.directoryCache, s.submissions}
-	if err := data.pinUsedArtifacts(ctx); err != nil {
-		return err
+	err = data.pinUsedArtifacts(ctx)
+	for _, batch := range [][]uint32{incompleteShards, completeShards} {
+		if err != nil || len(batch) == 0 {
+			continue
+		}
+		for _, shardID := range batch {
+			command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: isForced}}}
+			_, shardErr := s.shards.Execute(ctx, shardID, command)
+			err = cmp.Or(err, shardErr)
+		}
+		err = cmp.Or(err, data.pinUsedArtifacts(ctx))
 	}
-	for _, shardID := range shards {
-		command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: isForced}}}
-		_, shardErr := s.shards.Execute(ctx, shardID, command)
-		err = cmp.Or(err, shardErr)
-	}
-	// An inventory may have repeated a requeue since the first scan.
-	return cmp.Or(err, data.pinUsedArtifacts(ctx))
+	return err
 }
 
 // spreadEpochFloor gives every shard the highest epoch floor of restoredShards, since any may get a lost task when it is submitted again.

@@ -37,6 +37,8 @@ type inputUsage struct {
 	deadlines map[artifactName]int64
 	// decidedThroughTime is a submission deadline up to which the scan has missed no submission.
 	decidedThroughTime int64
+	// isIncomplete is set if a shard is being restored, and so may yet repeat a requeue or an update.
+	isIncomplete bool
 }
 
 // scanInputs reads the unfinished tasks of tenant, or of all if it is empty.
@@ -55,6 +57,7 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 			mutex.Lock()
 			defer mutex.Unlock()
 			usage.decidedThroughTime = min(usage.decidedThroughTime, page.Time-pinClockMargin)
+			usage.isIncomplete = usage.isIncomplete || page.Reconciling
 			for _, task := range page.Tasks {
 				for input := range listArtifactInputs(task.Spec) {
 					name := artifactName{task.Tenant, input.Artifact}
@@ -89,6 +92,9 @@ func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usa
 	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]
 	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.decidedThroughTime {
 		return nil
+	}
+	if usage.isIncomplete {
+		return status.Errorf(codes.ResourceExhausted, "a shard is being restored, and does not know yet whether a task needs artifact %q", artifact.Name)
 	}
 	unpin := &ledgerpb.UnpinArtifact{PinnedUntil: neededUntil, ObjectId: artifact.Id, SubmissionDeadline: artifact.SubmissionDeadline}
 	_, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: artifact.Tenant, Name: artifact.Name}, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Unpin{Unpin: unpin}}, nil)
