@@ -10,6 +10,7 @@
 
 **Cost.** None.
 
-**What remains.** `recovery-replaces-legacy-input`: a task from before version 3 has no digest. Comparing the times of its submission and of the upload, which two shards' clocks set, was not tried.
+**Second case.** A task from before version 3 has no digest. It now fails if the artifact was created after its submission, and after a later restore, which the artifact's id shows. The times alone would fail tasks whenever two shards' clocks differ.
+Such a task fails even if the same content is uploaded. An upload that replaces lost copies has a checked digest, and keeps the artifact's creation time. `ReadInput`, which is all that an agent of 0.1.0 calls, has the same check.
 
-**Test.** `TestInputIsNotLocatedInAnotherArtifactOfItsName`.
+**Test.** `TestInputIsNotLocatedInAnotherArtifactOfItsName` and `TestUploadReplacesAnArtifactWithoutCopies`.

@@ -260,6 +260,7 @@ func TestUploadReplacesAnArtifactWithoutCopies(t *testing.T) {
 	if object := s.execute(create).Object; object.Content != nil || object.PinnedUntil != pinnedUntil {
 		t.Errorf("artifact = %v, expected an incomplete one with pinned_until=%d", object, pinnedUntil)
 	}
+	expectEqual(t, "creation time", s.state.FindArtifact("default", "input").CreatedAt, old.CreatedAt)
 }
 
 func TestRestoreReportListsEveryTaskOnce(t *testing.T) {

@@ -105,12 +105,5 @@ func (s *taskService) extendReferences(ctx context.Context, task *ledgerpb.Task,
 func isInputReplaced(task *ledgerpb.Task, input *ledgerpb.Input, artifact *ledgerpb.Object) bool {
 	present := proto.CloneOf(input)
 	describeArtifact(present, artifact)
-	if !proto.Equal(present, input) {
-		return true
-	}
-	if input.Digest == "" {
-		// An artifact can be deleted only after the task has finished.
-		return task.FinishedAt != 0 && artifact.CreatedAt > task.SubmittedAt
-	}
-	return input.Digest != artifact.Digest
+	return !proto.Equal(present, input) || mayHaveOtherContent(task, input, artifact)
 }

@@ -76,7 +76,7 @@ func TestTaskInputGetsARelayAndOnlyUpgradedCachesDuringAnUpgrade(t *testing.T) {
 
 	for _, cell := range []string{"earlier-consumer", "upgraded-first", "upgraded-second"} {
 		request := &agentpb.LocateInputsRequest{Cell: cell, Platform: "p2", Task: &ledgerpb.TaskKey{}}
-		source = require.Value(service.locateInput(t.Context(), request, 0, &ledgerpb.Input{Task: "producer", SizeBytes: minTrackedBytes}, 0))
+		source = require.Value(service.locateInput(t.Context(), request, &ledgerpb.Task{}, 0, &ledgerpb.Input{Task: "producer", SizeBytes: minTrackedBytes}, 0))
 	}
 
 	if len(source.Caches) != 1 || source.Caches[0].Cell != "upgraded-first" || source.OutputRelay == nil {

@@ -69,14 +69,14 @@ func (s *inputService) LocateInputs(ctx context.Context, request *agentpb.Locate
 	lookups.SetLimit(maxConcurrentLookups)
 	for offset := range sources {
 		lookups.Go(func() (err error) {
-			sources[offset], err = s.locateInput(ctx, request, shard, inputs[offset], request.FirstIndex+uint32(offset))
+			sources[offset], err = s.locateInput(ctx, request, task, shard, inputs[offset], request.FirstIndex+uint32(offset))
 			return err
 		})
 	}
 	return &agentpb.LocateInputsResponse{Sources: sources}, lookups.Wait()
 }
 
-func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateInputsRequest, shard uint32, input *ledgerpb.Input, index uint32) (*agentpb.InputSource, error) {
+func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateInputsRequest, task *ledgerpb.Task, shard uint32, input *ledgerpb.Input, index uint32) (*agentpb.InputSource, error) {
 	var object *storedObject
 	var err error
 	source := &agentpb.InputSource{Path: checkpoint.ArtifactPath}
@@ -93,8 +93,8 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 		return source, nil
 	case object == nil || object.isLost():
 		return nil, status.Errorf(codes.DataLoss, "every copy of input %q was destroyed", cmp.Or(input.Artifact, input.Task))
-	case input.Digest != "" && input.Digest != object.Digest:
-		return nil, status.Errorf(codes.DataLoss, "input %q was replaced by another artifact of that name", input.Artifact)
+	case input.Task == "" && mayHaveOtherContent(task, input, object.Object):
+		return nil, newReplacedInputError(input)
 	}
 	source.ObjectId, source.Sha256, source.ResultTree = object.Id, object.Digest, object.Content.ResultTree
 	source.Epoch, source.Sequence = object.Content.Epoch, object.Content.Sequence
@@ -119,6 +119,10 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 		}
 	}
 	return source, nil
+}
+
+func newReplacedInputError(input *ledgerpb.Input) error {
+	return status.Errorf(codes.DataLoss, "input %q was replaced by another artifact of that name", input.Artifact)
 }
 
 // listInputHolders returns the holders in the order in which a cell of platform should ask them for input.
@@ -154,7 +158,16 @@ func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agent
 	if input.Task != "" {
 		return s.relayTaskInput(stream.Context(), shard, input, request, send, sendNextPath)
 	}
-	return s.relayArtifact(stream.Context(), &shardpb.ArtifactKey{Tenant: task.Tenant, Name: input.Artifact}, request.Offset, send)
+	// An agent of 0.1.0 has not called LocateInputs.
+	key := &shardpb.ArtifactKey{Tenant: task.Tenant, Name: input.Artifact}
+	artifact, err := s.findCompleteArtifact(stream.Context(), key)
+	if err != nil {
+		return err
+	}
+	if mayHaveOtherContent(task, input, artifact.Object) {
+		return newReplacedInputError(input)
+	}
+	return s.relayArtifact(stream.Context(), key, request.Offset, send)
 }
 
 // relayTaskInput passes to send the file of input's producer that request names, or else the path of each of its files or empty directories.

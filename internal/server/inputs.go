@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -109,6 +110,15 @@ func describeArtifact(input *ledgerpb.Input, artifact *ledgerpb.Object) {
 	if artifact.GetIsDirectory() && input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
 		input.Form = ledgerpb.InputForm_INPUT_FORM_DIRECTORY
 	}
+}
+
+// mayHaveOtherContent reports whether the content of artifact may differ from what input had at the submission of task.
+func mayHaveOtherContent(task *ledgerpb.Task, input *ledgerpb.Input, artifact *ledgerpb.Object) bool {
+	if input.Digest != "" {
+		return input.Digest != artifact.Digest
+	}
+	// Two shards' clocks set these times. So they count only if the artifact can have been deleted, or lost by a restore.
+	return artifact.CreatedAt > task.SubmittedAt && (task.FinishedAt != 0 || replication.FollowsRestoreSince(artifact.Id, task.SubmittedAt))
 }
 
 // isMissingInput reports whether err says that an artifact does not exist or is incomplete.

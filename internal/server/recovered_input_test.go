@@ -1,16 +1,16 @@
 package server
 
 import (
-	"errors"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
@@ -19,17 +19,20 @@ func TestInputIsNotLocatedInAnotherArtifactOfItsName(t *testing.T) {
 	artifact.Digest, artifact.ReservedBytes = "present", 1
 	service := &inputService{dataRelay: &dataRelay{directoryCache: &directoryCache{shards: shardclient.Client{Transport: objectTransport{object: artifact}}}}}
 	service.currentView.Store(&directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{ArtifactShards: []uint32{0}}}, PopulatedShards: []uint32{0}})
+	task := &ledgerpb.Task{SubmittedAt: testDeadline.AsTime().UnixMilli()}
 	locateDigest := func(digest string) error {
-		return getError(service.locateInput(t.Context(), &agentpb.LocateInputsRequest{Task: &ledgerpb.TaskKey{}}, 0, &ledgerpb.Input{Artifact: "scene", SizeBytes: 1, Digest: digest}, 0))
+		return getError(service.locateInput(t.Context(), &agentpb.LocateInputsRequest{Task: &ledgerpb.TaskKey{}}, task, 0, &ledgerpb.Input{Artifact: "scene", SizeBytes: 1, Digest: digest}, 0))
 	}
 
 	requireCode(t, codes.OK, locateDigest("present"))
 	requireCode(t, codes.DataLoss, locateDigest("lost"))
 
-	var violation error
-	artifact.Digest, artifact.CreatedAt = "replaced", testDeadline.AsTime().UnixMilli()
-	if locateDigest("") == nil {
-		violation = errors.New("an input without a digest was located in a later artifact")
+	// The clock of the artifact's shard may be ahead, so a later creation counts only after a restore.
+	artifact.CreatedAt = task.SubmittedAt + 2000
+	requireCode(t, codes.OK, locateDigest(""))
+	for restoreTime, expected := range map[int64]codes.Code{task.SubmittedAt - 1000: codes.OK, task.SubmittedAt + 1000: codes.DataLoss} {
+		artifact.Id = replication.PlanRestore(ledger.NewState(), restoreTime, nil)[0].Sequence + 10
+		requireCode(t, expected, locateDigest(""))
+		requireCode(t, codes.OK, locateDigest("present"))
 	}
-	require.ExpectedFailure(t, "recovery-replaces-legacy-input", violation)
 }

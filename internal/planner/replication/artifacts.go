@@ -135,6 +135,8 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 			return result
 		}
 		object.Id, object.PinnedUntil, object.SubmissionDeadline = m.state.Sequence()+1, existing.PinnedUntil, existing.SubmissionDeadline
+		// A task without the digest of its input takes a later creation for other content.
+		object.CreatedAt = existing.CreatedAt
 	}
 	return m.commitObject(now, object)
 }

@@ -36,6 +36,12 @@ func (p lostPeriod) raiseCounter(value, rate uint64) uint64 {
 	return (value/rate + uint64(p.end-p.start+minLostTime)) * rate
 }
 
+// FollowsRestoreSince reports whether a shard was restored after startTime, and before it issued sequence.
+// The estimate of the restore's time can only be too late.
+func FollowsRestoreSince(sequence uint64, startTime int64) bool {
+	return int64(sequence/maxTransactionsPerMillisecond) > startTime
+}
+
 // PlanRestore returns the transactions, for ledger.State.Load, that begin a new history
 // from a state whose successors are lost. platforms are those that the directory assigns to the shard.
 //
