@@ -10,6 +10,7 @@
 
 **Cost.** No shard has an index of groups, so on several shards `finish` reads every task once more.
 
-**What remains.** `restore-splits-group`: a member without such a dependency that comes first, and before `finish`, still chooses anew, and so does a plan. It would need that scan for each new group, which was not tried.
+**Further cases.** A member without such a dependency, or a plan, still chose anew before `finish`. While the home reconciles, every shard is now searched for a task of the group. That scans the tenant's tasks for each new group, and at other times costs one more read.
+A slot that left the home before `finish` never got its groups' pointers, so the move now repairs them.
 
-**Test.** `TestGroupKeepsItsShardAfterItsHomeHasLostThePointer`.
+**Test.** `TestGroupKeepsItsShardAfterItsHomeHasLostThePointer` and `TestGroupKeepsItsShardAfterItsSlotHasLeftARecoveredHome`.

@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
 // RepairGroupPointers restores the pointers of groups in the slots that homes have, or are handing over.
@@ -62,4 +63,44 @@ func (r *Router) importGroups(ctx context.Context, current *directory.View, sour
 		}
 		return r.importTasks(ctx, current, source, []*ledgerpb.Task{record})
 	})
+}
+
+// findLostGroupOwner returns a shard that has a task of group, if a restore may have lost the group's pointer.
+func (r *Router) findLostGroupOwner(ctx context.Context, group groupName) (owner uint32, isFound bool, _ error) {
+	if mayBeLost, err := r.mayHaveLostPointer(ctx, MakeGroupKey(group.tenant, group.name)); !mayBeLost || err != nil {
+		return 0, false, err
+	}
+	members := &shardpb.Query_Tasks{Tasks: &storepb.TaskFilter{Tenant: group.tenant, Group: group.name}}
+	hasMember := make([]bool, r.LoadView().ShardCount)
+	err := r.ForEach(uint32(len(hasMember)), func(shard uint32) error {
+		var pageToken []byte
+		for hasMore := true; hasMore; hasMore = len(pageToken) > 0 && !hasMember[shard] {
+			page, err := r.Shards.Query(ctx, shard, &shardpb.Query{Kind: members, PageSize: 1, PageToken: pageToken})
+			if err != nil {
+				return err
+			}
+			hasMember[shard], pageToken = len(page.Tasks) > 0, page.NextPageToken
+		}
+		return nil
+	})
+	if index := slices.Index(hasMember, true); index >= 0 {
+		return uint32(index), true, nil
+	}
+	return 0, false, err
+}
+
+// mayHaveLostPointer reports whether the group with key has no pointer, and RepairGroupPointers may yet give it one.
+func (r *Router) mayHaveLostPointer(ctx context.Context, key *ledgerpb.TaskKey) (bool, error) {
+	if r.LoadView().ShardCount == 1 {
+		return false, nil
+	}
+	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}
+	result, _, err := r.queryHome(ctx, key, query)
+	if err != nil || hasPointer(result) {
+		return false, err
+	}
+	if homes := r.LoadView().FindHomes(key.Tenant, key.RequestId); homes.IsMoving() && !result.Reconciling {
+		result, err = r.Shards.Query(ctx, homes.Previous, query)
+	}
+	return result.GetReconciling(), err
 }

@@ -201,7 +201,7 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 	}
 	// An existing group needs no choice.
 	var newOwner *uint32
-	owner, choiceErr := r.chooseGroupOwner(ctx, group, members)
+	owner, choiceErr := r.recoverOrChooseOwner(ctx, group, members)
 	if choiceErr == nil {
 		newOwner = &owner
 	}
@@ -211,6 +211,14 @@ func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, 
 	}
 	r.groups.put(group, pointer)
 	return pointer.OwnerShard, nil
+}
+
+// recoverOrChooseOwner returns the shard for members, whose group has no pointer.
+func (r *Router) recoverOrChooseOwner(ctx context.Context, group groupName, members []*Entry) (uint32, error) {
+	if owner, isFound, err := r.findLostGroupOwner(ctx, group); isFound || err != nil {
+		return owner, err
+	}
+	return r.chooseGroupOwner(ctx, group, members)
 }
 
 // chooseGroupOwner returns the shard for a new group with members.

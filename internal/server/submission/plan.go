@@ -22,7 +22,7 @@ func (r *Router) PlanSubmission(ctx context.Context, submit *ledgerpb.SubmitComm
 		if hasPointer(result) {
 			return r.Shards.Execute(ctx, result.Tasks[0].OwnerShard, command)
 		}
-		owner, err := r.chooseGroupOwner(ctx, groupName{submit.Tenant, group}, entries)
+		owner, err := r.recoverOrChooseOwner(ctx, groupName{submit.Tenant, group}, entries)
 		if err != nil {
 			return nil, err
 		}

@@ -62,8 +62,12 @@ func (r *Router) importPage(ctx context.Context, current *directory.View, previo
 		if err := r.importFromEveryShard(ctx, current, func(uint32) *shardpb.Query { return &shardpb.Query{Kind: query.Kind} }); err != nil {
 			return nil, err
 		}
+		// Once the move has ended, nothing shows that the new home may lack the pointers of groups.
+		if query.GetSlotRequests() != nil {
+			err = r.RepairGroupPointers(ctx, []uint32{previousHome})
+		}
 	}
-	return page.NextPageToken, nil
+	return page.NextPageToken, err
 }
 
 // importTasks gives the home of each of source's tasks and pointers a pointer to its owner.
