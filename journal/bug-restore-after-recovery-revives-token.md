@@ -8,8 +8,8 @@
 
 **Fix.** The limit applies only to the number of gaps.
 
-**Cost.** A restore can add 2^40 to the revision.
+**Cost.** A restore can add nearly 2^41 to the revision.
 
-**Limit.** A bounded lead cannot grow with every revision. If the backup precedes another restore or 64 recoveries, it wraps once in 2^22 revisions.
+**Second case.** If the backup precedes another restore or 64 recoveries, the lead depends on the revision modulo 2^22, and that restore could leave this remainder just below its wrap. A restore now leaves at least 2^20 changes before it.
 
-**Test.** `TestRestoredCopyLeadsAnOlderOneAfterARevisionGap`.
+**Test.** `TestRestoredCopyLeadsAnOlderOneAfterARevisionGap` and `TestLeadOfASecondRestoreGrowsWithEveryChange`.

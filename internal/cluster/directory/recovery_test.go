@@ -76,6 +76,25 @@ func TestRestoredCopyLeadsAnOlderOneAfterARevisionGap(t *testing.T) {
 	}
 }
 
+func TestLeadOfASecondRestoreGrowsWithEveryChange(t *testing.T) {
+	const backupRevision = 5
+	newDirectory := func(revision uint64) Directory { return Directory{&directorypb.Directory{Revision: revision}} }
+	restoreRevision := func(revision uint64) uint64 {
+		restored := require.Value(newDirectory(revision).EditForRestore(nil))
+		restored.LeadOlderCopies(newDirectory(revision), newDirectory(backupRevision))
+		return restored.Revision
+	}
+	// With these, the first restore ends near a multiple of recoveryRevisionGap, or near the skipped revisions.
+	for _, changeCount := range []uint64{0, 761, 762, 1017, 1022, 1023} {
+		firstRevision := restoreRevision(backupRevision + changeCount)
+		for revision := firstRevision; revision < firstRevision+2*leadPerChange; revision++ {
+			if older, newer := restoreRevision(revision), restoreRevision(revision+1); newer < older+leadPerChange {
+				t.Fatalf("changeCount=%d: revision = %d, expected at least %d", changeCount, newer, older+leadPerChange)
+			}
+		}
+	}
+}
+
 func TestRestoreSlotsTakesTheVersionOfAnEqualTable(t *testing.T) {
 	base := Directory{&directorypb.Directory{}}
 	restored, backedUp := base.Edit(), base.EditForRecovery(7)

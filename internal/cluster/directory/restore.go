@@ -104,9 +104,11 @@ func (d Directory) LeadOlderCopies(surviving, backedUp Directory) {
 	// The limit keeps repeated restores from overflowing the revision. It applies only to the gaps
 	// of recoveries and restores, so that each change after them still counts.
 	const maxGapCount = 64
-	difference := surviving.Revision - backedUp.Revision
-	changeCount := min(difference/recoveryRevisionGap, maxGapCount)*recoveryRevisionGap + difference%recoveryRevisionGap
-	d.Revision += (changeCount + 1) * leadPerChange
+	gapCount := min(surviving.Revision/recoveryRevisionGap-backedUp.Revision/recoveryRevisionGap, maxGapCount)
+	lead := (gapCount*recoveryRevisionGap + surviving.Revision%recoveryRevisionGap + 1) * leadPerChange
+	// The lead skips the last quarter of each multiple of the gap, so that later changes do not wrap the remainder that the next restore uses.
+	const maxRemainder = recoveryRevisionGap / 4 * 3
+	d.Revision = (d.Revision/recoveryRevisionGap+1+lead/maxRemainder)*recoveryRevisionGap + lead%maxRemainder
 }
 
 // InvalidateTokens makes every token invalid in a directory that is being edited for a restore, also those that the backup
