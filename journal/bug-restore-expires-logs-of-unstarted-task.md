@@ -11,4 +11,7 @@
 **Cost.** One small record in memory for each such task, for the retention of outputs. A task that first started after the backup, and of which no cell has returned anything, also has empty logs, as it
 already did while it waited. So does a requeued task without a checkpoint whose logs had expired, if it does not start again.
 
-**Test.** `TestRestoredTaskThatNeverStartedHasEmptyLogs`.
+**What remains.** `restore-hides-lost-logs`, found by an independent test of the log relay. No exact fix is possible: a start after the backup is recorded only on the lost servers and the lost cells.
+A warning for every restored program whenever a disk is missing was not tried, because it would mostly be false.
+
+**Test.** `TestRestoredTaskThatNeverStartedHasEmptyLogs`. The expected failure is `TestRestoreReportsLogsThatWereLostWithTheirCells`.
