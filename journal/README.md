@@ -128,7 +128,7 @@ These describe the commits that they name.
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
-| Why the runs of real programs failed on a busy host | [starved-program-runs](starved-program-runs.md) |
+| Why fault runs failed on a busy host | [starved-program-runs](starved-program-runs.md) |
 | Leads on inputs and guards | [leads-inputs](leads-inputs.md) |
 | Leads on the ledger and on several shards | [leads-shards](leads-shards.md) |
 | Weakened and contradicting promises about requests and quotas | [promises-shards](promises-shards.md) |

@@ -257,7 +257,7 @@ func expectInterruption(t *testing.T, name string, keepsState bool, disturbed []
 	}
 }
 
-// The programs must have saved before faults at fixed times. Under SCHED_IDLE they do not while other packages' tests use every core.
+// The programs must have saved before faults at fixed times. Saves are too slow for that while other packages' tests use every core.
 func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
 	requireLongFlag(t)
 	sandboxtest.RequireManyCores(t)
