@@ -1,0 +1,23 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestExitWhoseResultIsLostIsReportedAsAnInterruption(t *testing.T) {
+	h := newHarness(t)
+	h.startLimitedProgram()
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+
+	h.complete(core.OperationReplicate, core.Result{Status: core.StatusLost, Message: "a chunk is corrupt"})
+
+	if exits := takeReports(h, (*pb.Report).GetExit); len(exits) != 1 || !exits[0].Interrupted {
+		t.Errorf("exits = %v, expected one interruption", exits)
+	}
+}
