@@ -36,6 +36,7 @@ type fakeServer struct {
 	// isPaused makes SubmitTasks answer nothing.
 	isPaused   bool
 	backups    umbrav1.BackupServiceServer
+	cluster    umbrav1.ClusterServiceServer
 	submitTask func(*umbrav1.SubmitTaskRequest) error
 	watch      func(cursor string, send func(revision uint64, state umbrav1.TaskState)) error
 }
@@ -78,7 +79,9 @@ func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 		if fake.backups != nil {
 			umbrav1.RegisterBackupServiceServer(server, fake.backups)
 		}
-		if fake.isCurrent {
+		if fake.cluster != nil {
+			umbrav1.RegisterClusterServiceServer(server, fake.cluster)
+		} else if fake.isCurrent {
 			umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
 		}
 		go func() { _ = server.Serve(listener) }()

@@ -328,6 +328,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `umbra` did not run in an image without glibc | [bug-job-command-in-images](bug-job-command-in-images.md) |
 | A job did not run until its scheduled eviction | [bug-job-idle-before-eviction](bug-job-idle-before-eviction.md) |
 | A used join token readmitted a revoked node | [bug-join-after-revocation](bug-join-after-revocation.md) |
+| An upgrade failed an accepted job with many small files | [bug-accepted-job-exceeds-new-state-limit](bug-accepted-job-exceeds-new-state-limit.md) |
+| A revocation spared a join token of an earlier release | [bug-old-join-token-survives-revocation](bug-old-join-token-survives-revocation.md) |
+| The upgrade steps omitted the command line that takes backups | [bug-old-cli-cannot-back-up](bug-old-cli-cannot-back-up.md) |
+| An upgrade that replaces every server can strand the agents | [bug-replacing-old-servers-strands-agents](bug-replacing-old-servers-strands-agents.md) |
 | The records of join tokens were never deleted | [bug-join-token-records-stay](bug-join-token-records-stay.md) |
 | No watch could pass a commit of over 64 MiB | [bug-large-commit-blocks-watch](bug-large-commit-blocks-watch.md) |
 | Each update copied a large spec on every server | [bug-updates-copy-large-spec](bug-updates-copy-large-spec.md) |

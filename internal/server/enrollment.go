@@ -193,10 +193,10 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 }
 
 // checkJoinToken fails if the token's node was revoked after the token was created.
-// A token without a revision may be the one that readmits the node, so its first use passes.
+// While a server may still create tokens without a revision, one may be meant to readmit the node, so its first use passes.
 func checkJoinToken(current directory.Directory, claims *auth.Claims, isRepeated bool) error {
-	if join := claims.Join; current.RevokedNodes[join.Identity.String()] > join.Revision && (join.Revision != 0 || isRepeated) {
-		return status.Errorf(codes.Unauthenticated, "join token %s precedes the revocation of %s; create another one", claims.ID, join.Identity)
+	if join := claims.Join; current.RevokedNodes[join.Identity.String()] > join.Revision && (join.Revision != 0 || isRepeated || current.HasVersion3()) {
+		return status.Errorf(codes.Unauthenticated, "join token %s precedes the revocation of %s or the cluster's upgrade; create another one", claims.ID, join.Identity)
 	}
 	return nil
 }

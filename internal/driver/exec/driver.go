@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
@@ -141,5 +142,7 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		MemoryBytes:    spec.MemoryBytes,
 		AllowNetwork:   d.config.AllowNetwork,
 		GetLeaseExpiry: job.Host.GetLeaseExpiry,
+		// Only a task from before the upgrade from 0.1.0 stores no mode, and its state_bytes did not include the overhead.
+		ExemptsOverhead: spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED,
 	}
 }

@@ -91,7 +91,7 @@ func (s *supervisor) checkStorage() *Exit {
 			return exit
 		}
 	}
-	return compareUsage("state_bytes", s.storage.measureBytes(), s.setup.StorageBytes)
+	return compareUsage("state_bytes", s.storage.measureBytes(s.setup.ExemptsOverhead), s.setup.StorageBytes)
 }
 
 func compareUsage(name string, usedBytes, limitBytes int64) *Exit {

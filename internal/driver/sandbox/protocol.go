@@ -66,6 +66,8 @@ type Spec struct {
 	SharedDirectory string
 	// StorageBytes bounds the data in StateDirectory.
 	StorageBytes int64
+	// ExemptsOverhead omits directories and the unused ends of blocks from StorageBytes, up to an eighth of the disk's free space.
+	ExemptsOverhead bool
 	// MemoryBytes bounds anonymous and shared memory, /tmp, page tables, and the buffers of pipes and sockets.
 	MemoryBytes int64
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.

@@ -38,6 +38,12 @@ func (s *storageSum) getTotal() int64 {
 	return s.dataBytes + max(0, s.overheadBytes-freeOverheadBytes) + max(0, s.entryCount-freeEntryCount)*entryBytes
 }
 
+// computeExemptBytes returns the part of getTotal that Spec.ExemptsOverhead omits. It shrinks
+// with the disk's freeBytes, so the exempt blocks of any number of jobs cannot fill the disk.
+func (s *storageSum) computeExemptBytes(freeBytes int64) int64 {
+	return min(max(0, s.overheadBytes-freeOverheadBytes), freeBytes/8)
+}
+
 // storageMeter measures what a job holds of the state directory's file system. It is safe for concurrent use.
 //
 // An unlinked file is hidden if only a mapping or a socket's queue refers to it, since /proc
@@ -67,7 +73,7 @@ func measureFreeSpace() int64 {
 	return int64(status.Bavail) * status.Frsize
 }
 
-func (m *storageMeter) measureBytes() int64 {
+func (m *storageMeter) measureBytes(exemptsOverhead bool) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	processes := listJobProcesses()
@@ -83,6 +89,9 @@ func (m *storageMeter) measureBytes() int64 {
 	}
 	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
 	m.visibleBytes, m.counters = sum.getTotal(), readDiskCounters()
+	if exemptsOverhead {
+		return sum.getTotal() + hiddenBytes - sum.computeExemptBytes(m.counters.freeBytes)
+	}
 	return sum.getTotal() + hiddenBytes
 }
 

@@ -23,6 +23,15 @@ func TestFileCountsByWhatItHolds(t *testing.T) {
 	}
 }
 
+func TestExemptOverheadShrinksWithTheFreeSpace(t *testing.T) {
+	sum := storageSum{dataBytes: 1 << 30, overheadBytes: freeOverheadBytes + 1000}
+	for freeBytes, expected := range map[int64]int64{1 << 40: 1000, 800: 100, 0: 0} {
+		if exemptBytes := sum.computeExemptBytes(freeBytes); exemptBytes != expected {
+			t.Errorf("computeExemptBytes(%d) = %d, expected %d", freeBytes, exemptBytes, expected)
+		}
+	}
+}
+
 func TestHiddenFileKeepsItsFirstEstimateUntilItIsGone(t *testing.T) {
 	var meter storageMeter
 	for index, step := range []struct {

@@ -307,7 +307,7 @@ func findCommand(name string, environment []string) (string, error) {
 
 func (s *supervisor) startCommand() error {
 	s.hostKillCount, s.memory.limitBytes, s.memory.sharesNetwork = countHostKills(), s.setup.MemoryBytes, s.setup.AllowNetwork
-	s.storage.measureBytes() // The next measurement counts the job's growth from this one.
+	s.storage.measureBytes(s.setup.ExemptsOverhead) // The next measurement counts the job's growth from this one.
 	// The filter and the scheduling policy belong to the thread that forks, which therefore is not the freezer's.
 	forked := make(chan error)
 	go func() {
