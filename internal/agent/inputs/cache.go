@@ -54,8 +54,8 @@ type entry struct {
 	checksum xxh3.Uint128
 	// unpackedBytes is the only content of an entry that holds the measured size of an archive.
 	unpackedBytes atomic.Int64
-	// copiedPaths has the files that an incomplete fetch has finished. Only the attempt that fills the entry uses it.
-	copiedPaths map[string]bool
+	// copiedPaths describes the files that an incomplete fetch has written. Only the attempt that fills the entry uses it.
+	copiedPaths map[string]copiedFile
 
 	// Guarded by the cache's mutex.
 	userCount  int
@@ -121,6 +121,9 @@ func (e *entry) runFill(ctx context.Context, fill func(*entry) error) error {
 	}
 	if err == nil {
 		e.checksum, err = computeTreeChecksum(ctx, e.directory)
+	}
+	if err == nil {
+		err = e.verifyCopiedFiles(ctx)
 	}
 	byteCount := measureTree(e.directory)
 	e.cache.mutex.Lock()

@@ -40,6 +40,32 @@ func (e *entry) verifyContent(ctx context.Context, key string) error {
 	}
 }
 
+// verifyCopiedFiles compares the files with what the fetch wrote, and then clears copiedPaths.
+// It follows the computation of the entry's checksum, which therefore describes no damaged file.
+func (e *entry) verifyCopiedFiles(ctx context.Context) error {
+	root, err := os.OpenRoot(e.directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for name, copied := range e.copiedPaths {
+		file, err := root.Open(name)
+		if err != nil {
+			return err
+		}
+		hasher := xxh3.New()
+		_, err = io.Copy(hasher, file)
+		if err := errors.Join(err, file.Close(), context.Cause(ctx)); err != nil {
+			return err
+		}
+		if hasher.Sum128() != copied.checksum {
+			return fmt.Errorf("the input file %q has changed on the cell's disk during its fetch", name)
+		}
+	}
+	e.copiedPaths = nil
+	return nil
+}
+
 // computeTreeChecksum hashes the names, modes, symlink targets and contents below directory.
 func computeTreeChecksum(ctx context.Context, directory string) (xxh3.Uint128, error) {
 	hasher, buffer := xxh3.New(), make([]byte, 128<<10)

@@ -24,7 +24,7 @@ func (earlierHolderTree) ListEmptyDirectories() ([]string, error) {
 
 func TestCopyFromAnEarlierHolderIsIncompleteIfARelayCanCompleteIt(t *testing.T) {
 	for relay, expected := range map[*agentpb.ReadInputRequest]error{nil: nil, {}: checkpoint.ErrNoDirectoryList} {
-		if err := copyContent(earlierHolderTree{}, &agentpb.InputSource{Path: "outputs", OutputRelay: relay}, t.TempDir(), map[string]bool{}, nil); !errors.Is(err, expected) {
+		if err := copyContent(earlierHolderTree{}, &agentpb.InputSource{Path: "outputs", OutputRelay: relay}, t.TempDir(), map[string]copiedFile{}, nil); !errors.Is(err, expected) {
 			t.Errorf("error with output_relay=%v is %v, expected %v", relay, err, expected)
 		}
 	}
@@ -127,5 +127,53 @@ func TestInterruptedFetchSkipsItsFinishedFiles(t *testing.T) {
 		if content := require.Value(os.ReadFile(filepath.Join(target.directory, path))); string(content) != path {
 			t.Errorf("content = %q, expected %q", content, path)
 		}
+	}
+}
+
+func TestInterruptedFetchReplacesItsDamagedFiles(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"missing":   os.Remove,
+		"corrupt":   func(path string) error { return os.WriteFile(path, []byte("corrupted"), 0o600) },
+	} {
+		relay, target := &interruptedRelay{}, &entry{directory: t.TempDir()}
+		staging, source := NewStaging(nil, relay), &agentpb.InputSource{Path: "outputs", OutputRelay: &agentpb.ReadInputRequest{}}
+		if err := staging.fetchContent(t.Context(), target, "", source); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("error of the first fetch = %v, expected %v", err, ErrUnavailable)
+		}
+		damagedPaths := []string{"outputs/a", "outputs/b"}
+		for _, path := range damagedPaths {
+			require.NoError(t, damage(filepath.Join(target.directory, path)))
+		}
+
+		require.NoError(t, staging.fetchContent(t.Context(), target, "", source))
+
+		for _, path := range damagedPaths {
+			if content, err := os.ReadFile(filepath.Join(target.directory, path)); string(content) != path {
+				t.Errorf("%s: content = %q with error %v, expected %q", name, content, err, path)
+			}
+		}
+	}
+}
+
+func TestFileDamagedDuringItsFetchIsNotCached(t *testing.T) {
+	cache, relay := NewCache(t.TempDir(), nil), &interruptedRelay{readPaths: make([]string, 2)} // No read fails.
+	target := &entry{cache: cache, directory: t.TempDir()}
+	staging, source := NewStaging(cache, relay), &agentpb.InputSource{Path: "outputs", OutputRelay: &agentpb.ReadInputRequest{}}
+	path := filepath.Join(target.directory, "outputs/a")
+	fetchContent := func(e *entry) error { return staging.fetchContent(t.Context(), e, "", source) }
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+
+	err := target.runFill(t.Context(), func(e *entry) error {
+		return errors.Join(fetchContent(e), os.WriteFile(path, []byte("corrupted"), 0o600))
+	})
+
+	if err == nil || target.isComplete {
+		t.Fatalf("error = %v and isComplete = %t, expected an error and false", err, target.isComplete)
+	}
+	require.NoError(t, target.runFill(t.Context(), fetchContent))
+	if content := require.Value(os.ReadFile(path)); string(content) != "outputs/a" {
+		t.Errorf("content = %q, expected %q", content, "outputs/a")
 	}
 }

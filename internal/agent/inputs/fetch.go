@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
@@ -65,15 +67,10 @@ func computeKey(tenant string, source *agentpb.InputSource) string {
 }
 
 // fetchContent fills e from the nearest source that works: this cell, a cache on its platform, or a replica.
-func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source *agentpb.InputSource) (err error) {
+func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source *agentpb.InputSource) error {
 	if e.copiedPaths == nil {
-		e.copiedPaths = map[string]bool{}
+		e.copiedPaths = map[string]copiedFile{}
 	}
-	defer func() {
-		if err == nil {
-			e.copiedPaths = nil
-		}
-	}()
 	countReceived := func(byteCount int) error {
 		s.receivedBytes.Add(int64(byteCount))
 		return s.network.PaceReception(ctx, byteCount)
@@ -124,7 +121,7 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 var ErrUnavailable = errors.New("no cell serves the input")
 
 // copyContent copies the file or directory source.Path of tree to the same path in directory. It continues an earlier call.
-func copyContent(tree Tree, source *agentpb.InputSource, directory string, copiedPaths map[string]bool, onRead func(byteCount int) error) error {
+func copyContent(tree Tree, source *agentpb.InputSource, directory string, copiedPaths map[string]copiedFile, onRead func(byteCount int) error) error {
 	files, err := tree.ListFiles()
 	if err != nil {
 		return err
@@ -135,11 +132,10 @@ func copyContent(tree Tree, source *agentpb.InputSource, directory string, copie
 	}
 	defer root.Close()
 	for _, info := range files {
-		if !copiedPaths[info.Path] && (info.Path == source.Path || strings.HasPrefix(info.Path, source.Path+"/")) {
-			if err := copyFile(tree, info.Path, source.Sha256, root, onRead); err != nil {
+		if info.Path == source.Path || strings.HasPrefix(info.Path, source.Path+"/") {
+			if err := copyFile(tree, info.Path, source.Sha256, root, copiedPaths, onRead); err != nil {
 				return err
 			}
-			copiedPaths[info.Path] = true
 		}
 	}
 	if source.Sha256 == "" {
@@ -170,8 +166,14 @@ func copyEmptyDirectories(tree Tree, source *agentpb.InputSource, directory stri
 	return err
 }
 
+// copiedFile describes the bytes that a fetch has written to a file.
+type copiedFile struct {
+	checksum   xxh3.Uint128
+	isComplete bool
+}
+
 // copyFile checks the file against expectedDigest, unless that is empty. Inputs may be programs, so it is executable.
-func copyFile(tree Tree, name, expectedDigest string, root *os.Root, onRead func(byteCount int) error) (err error) {
+func copyFile(tree Tree, name, expectedDigest string, root *os.Root, copiedPaths map[string]copiedFile, onRead func(byteCount int) error) (err error) {
 	if err := createDirectories(root, filepath.Dir(name)); err != nil {
 		return err
 	}
@@ -180,14 +182,28 @@ func copyFile(tree Tree, name, expectedDigest string, root *os.Root, onRead func
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close(), root.Chtimes(name, fixedTime, fixedTime)) }()
-	hash := sha256.New()
-	offset, err := io.Copy(hash, file)
+	hash, checksum := sha256.New(), xxh3.New()
+	hashers := io.MultiWriter(hash, checksum)
+	offset, err := io.Copy(hashers, file)
 	if err != nil {
 		return err
 	}
+	if copied := copiedPaths[name]; copied.checksum == checksum.Sum128() {
+		if copied.isComplete {
+			return nil
+		}
+	} else if offset > 0 { // The file differs from what an earlier attempt wrote.
+		hash.Reset()
+		checksum.Reset()
+		offset, err = file.Seek(0, io.SeekStart)
+		if err := errors.Join(err, file.Truncate(0)); err != nil {
+			return err
+		}
+	}
+	defer func() { copiedPaths[name] = copiedFile{checksum.Sum128(), err == nil} }()
 	err = tree.ReadFile(name, offset, func(data []byte) error {
-		hash.Write(data)
-		_, err := file.Write(data)
+		byteCount, err := file.Write(data)
+		_, _ = hashers.Write(data[:byteCount]) // A hash returns no error.
 		return errors.Join(err, onRead(len(data)))
 	})
 	if digest := hex.EncodeToString(hash.Sum(nil)); err == nil && expectedDigest != "" && digest != expectedDigest {
