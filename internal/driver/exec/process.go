@@ -34,7 +34,7 @@ type processMode struct {
 	mutex sync.Mutex
 	// saved and failure are as of the last pause. failureCount counts the pauses with a failure.
 	saved        *ledgerpb.Image
-	failure      string
+	failure      error
 	failureCount int
 }
 
@@ -98,15 +98,15 @@ func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
 	for attempt := 1; i.sandbox.IsEngineRunning(); attempt++ {
 		err := p.image.save(ctx, i.sandbox)
 		if err == nil {
-			p.recordSave(&ledgerpb.Image{EngineId: p.engineID}, "")
+			p.recordSave(&ledgerpb.Image{EngineId: p.engineID}, nil)
 			return true
 		}
 		if attempt == maxSaveAttempts || driver.IsExhaustion(err) || i.points.isInRequest() || i.resumeForRetry(ctx) != nil {
-			p.recordSave(nil, "the job's processes could not be saved: "+err.Error())
+			p.recordSave(nil, fmt.Errorf("the job's processes could not be saved: %w", err))
 			return false
 		}
 	}
-	p.recordSave(nil, "")
+	p.recordSave(nil, nil)
 	return false
 }
 
@@ -116,11 +116,11 @@ func (i *instance) resumeForRetry(ctx context.Context) error {
 	return i.sandbox.Pause(ctx)
 }
 
-func (p *processMode) recordSave(saved *ledgerpb.Image, failure string) {
+func (p *processMode) recordSave(saved *ledgerpb.Image, failure error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.saved, p.failure = saved, failure
-	if failure != "" {
+	if failure != nil {
 		p.failureCount++
 	}
 }
@@ -132,7 +132,10 @@ func (i *instance) DescribeImage() (image *ledgerpb.Image, failure string) {
 	}
 	i.process.mutex.Lock()
 	defer i.process.mutex.Unlock()
-	return i.process.saved, i.process.failure
+	if i.process.failure != nil {
+		failure = i.process.failure.Error()
+	}
+	return i.process.saved, failure
 }
 
 // commitImage answers a call: it returns once a checkpoint of the job within that call is acknowledged.
@@ -154,21 +157,26 @@ func (i *instance) commitImage(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	p.mutex.Lock()
-	failureCount := p.failureCount
-	p.mutex.Unlock()
-	if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
-		i.killWithoutExit()
-		return err
+	for {
+		p.mutex.Lock()
+		failureCount := p.failureCount
+		p.mutex.Unlock()
+		if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
+			i.killWithoutExit()
+			return err
+		}
+		p.mutex.Lock()
+		failure, hasFailed := p.failure, p.failureCount > failureCount
+		p.mutex.Unlock()
+		if hasFailed && failure == nil {
+			continue // A later save has succeeded, and the acknowledged version may be that of either.
+		}
+		i.points.endRequest()
+		if hasFailed {
+			return fmt.Errorf("nothing was committed: %w", failure)
+		}
+		return nil
 	}
-	p.mutex.Lock()
-	failure, hasFailed := p.failure, p.failureCount > failureCount
-	p.mutex.Unlock()
-	i.points.endRequest()
-	if hasFailed {
-		return fmt.Errorf("nothing was committed: %s", failure)
-	}
-	return nil
 }
 
 func newEngineExit(fault *ledgerpb.EngineFault) driver.Exit {
