@@ -189,6 +189,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
 | A damaged MANIFEST revived a cancelled task | [bug-damaged-manifest-revives-task](bug-damaged-manifest-revives-task.md) |
+| Damage to an incomplete fetch gave jobs a wrong input | [bug-damaged-partial-input-reaches-job](bug-damaged-partial-input-reaches-job.md) |
 | Damage in a workspace replaced intact copies | [bug-damaged-working-copy](bug-damaged-working-copy.md) |
 | The dashboard showed what was not so | [bug-dashboard-statements](bug-dashboard-statements.md) |
 | A server exchanged data with a revoked agent | [bug-data-to-revoked-agent](bug-data-to-revoked-agent.md) |
@@ -237,6 +238,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A job that had succeeded was moved, timed out or rejected | [bug-exit-known-too-late](bug-exit-known-too-late.md) |
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
+| A failed save in process mode denied a later commit, and cost an attempt | [bug-failed-save-costs-attempt](bug-failed-save-costs-attempt.md) |
 | A failed task's outputs lacked their empty directories | [bug-failed-task-drops-empty-directories](bug-failed-task-drops-empty-directories.md) |
 | Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
 | A new leader left a quota share unused | [bug-failover-strands-quota-share](bug-failover-strands-quota-share.md) |
@@ -349,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A later instance hid the loss of an earlier one's logs | [bug-later-instance-hides-log-gap](bug-later-instance-hides-log-gap.md) |
 | Downloads misread `tail=0` and an empty `--output`, and named directories in two ways | [bug-download-arguments](bug-download-arguments.md) |
 | A result that was damaged before its replication repeated the job (partly open) | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
+| A short full disk prevented the repair of a damaged result | [bug-full-disk-defeats-result-repair](bug-full-disk-defeats-result-repair.md) |
 | Logs hung on a cell with limits of zero | [bug-logs-hang-without-heat](bug-logs-hang-without-heat.md) |
 | A cut late in a long forecast stopped a shard | [bug-long-forecast-cut-stalls-shard](bug-long-forecast-cut-stalls-shard.md) |
 | The listing of a large state exhausted a server, and could not be received | [bug-long-state-listing](bug-long-state-listing.md) |

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -70,6 +71,23 @@ func TestExitSurvivesDamageToItsUnreplicatedResult(t *testing.T) {
 			require.NoError(t, c.store.Scrub(t.Context(), 1))
 		})
 	}
+}
+
+func TestRepairOfAResultIsRetriedAfterAFullDisk(t *testing.T) {
+	p, injector := startScriptedProgram(t), fault.NewInjector()
+	c := p.workspace.cell
+	c.store.Faults = injector
+	p.runStep("first")
+	content := p.captureResult()
+	p.damageStoredFiles("*.pack", invertFirstByte)
+
+	for _, expected := range []core.Status{core.StatusFailed, core.StatusOK} {
+		injector.SetState(fault.State{DiskFull: expected == core.StatusFailed})
+		if result := replicateResult(t, c, content); result.Status != expected {
+			t.Fatalf("status = %s with message %q, expected %s", result.Status, result.Message, expected)
+		}
+	}
+	require.NoError(t, c.store.Scrub(t.Context(), 1))
 }
 
 func TestResultIsNotRepairedFromAChangedWorkingCopy(t *testing.T) {

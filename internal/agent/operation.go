@@ -31,8 +31,10 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		err = c.getWorkspace(operation.ID).remove(operation.KeepsLogs)
 	case core.OperationReplicate:
 		result, err = c.replicateVersion(ctx, operation)
-		if operation.Purpose == core.PurposeResult && classifyError(err) == core.StatusLost && c.repairResult(ctx, operation.ID) {
-			result, err = c.replicateVersion(ctx, operation)
+		if operation.Purpose == core.PurposeResult && classifyError(err) == core.StatusLost {
+			if err = c.repairResult(ctx, operation.ID, err); err == nil {
+				result, err = c.replicateVersion(ctx, operation)
+			}
 		}
 	case core.OperationAwaitStaging:
 		err = c.transport.AwaitStaging(ctx, checkpoint.Peer{Name: operation.Task.Move.Target}, checkpoint.ObjectID(operation.ID))
@@ -162,19 +164,22 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 	return result, err
 }
 
-// repairResult rewrites what the store has lost of a task's result from the job's directories, and reports whether
-// it has. The version and its digests stay the same, so the saved exit remains valid.
-func (c *cell) repairResult(ctx context.Context, taskID uint64) bool {
+// repairResult rewrites what the store has lost of a task's result from the job's directories. It returns damageErr if no retry
+// can do that. The version and its digests stay the same, so the saved exit remains valid.
+func (c *cell) repairResult(ctx context.Context, taskID uint64, damageErr error) error {
 	c.mutex.Lock()
 	w := c.workspaces[taskID]
 	c.mutex.Unlock()
 	if w == nil || w.resultRepair == nil {
-		return false
+		return damageErr
 	}
 	_, err := c.store.Capture(ctx, *w.resultRepair)
 	c.agent.Logger.Warn("repair a damaged result", "cell", c.name, "id", taskID, "error", err)
 	c.suspectObject(checkpoint.ObjectID(taskID))
-	return err == nil
+	if err == nil || driver.IsExhaustion(err) {
+		return err
+	}
+	return damageErr
 }
 
 // reachPoint lets a fault test hold the move that task, the source's record, describes.
