@@ -6,4 +6,8 @@
 
 **Fix.** Such a rate now stops the cell, like every other impossible value (`TestExcessiveBackplaneRateStopsItsCell`).
 
-**Open.** `wrong-platform-hides-cut` (`TestWrongPlatformHidesNoCut`) was not reached. Publishing the cell as stopped under its previous platform needs care, since a retired cell may rightly return on another.
+**A wrong platform.** The adapter bisects a request that is refused for one, and sends the entry again on the platform that the refusal names. It remembers nothing, so this holds after a restart, and a retired cell may still return on another platform. The servers now report a wrong platform before a wrong publisher, which could hide it.
+
+**Cost.** Extra calls for each version while the file is wrong. The adapter depends on the text of the refusal, which `TestCutWithAWrongPlatformIsCommitted` checks against real servers.
+
+**Tests.** Also `TestWrongPlatformHidesNoCut`, `TestWrongPublisherDoesNotHideAWrongPlatform` and `TestWrongPlatformOutranksAWrongPublisher`.

@@ -6,6 +6,7 @@
 
 **Cause.** `readmitTask` defers such a task without an estimate, and leaves its placement to the retry that follows.
 
-**Open.** A fix was not reached. The planner reads the decision's window: `window_unlikely` removes a task from the plans, and a near `window_start` changes its rank in the queue. So a true window would also change placements.
+**Open.** A fix failed. The planner reads the decision's window: `window_unlikely` removes a task from the plans, and a near `window_start` changes its rank in the queue. So a true window would also change placements.
+The attempt stated the result of `estimateStart` in the window, and made the waiter ignore it. On an idle fleet the answer was then `unlikely`, in the test and on real processes, although the task started at once: that estimate assumes that a search has found no free load. A search was not tried. It would run before the task's checkpoint is reopened, and without a reservation it would give the same load to every task of a bulk requeue.
 
 **Test.** The expected failure of `TestRequeueOnAnIdleShardEstimatesAPromptStart`.

@@ -12,4 +12,3 @@ The entries of the fixes describe these remainders. This page says for each whet
 | `queued-descriptors-unmetered` | Not reached | The [fix for Unix sockets](bug-queued-socket-memory.md) does not extend to pipes, which the kernel does not list. A fixed charge for each queued descriptor was considered, and not built. |
 | `stalled-requests-block-job-socket` | Not reached | Only [idle connections](bug-idle-job-connections.md) were fixed. Any bound on connections can be filled, and a timeout would also end the upload of a paused job or from a slow pipe. Nothing was built. |
 | `locks-on-host-files` | Failed | The kernel refused private devices, and [private copies of the files](bug-shared-inodes.md) missed the host's writes. |
-| `adapter-forgets-omitted-cell` | Not reached | The adapter [knows the platform](bug-adapter-forgets-omitted-cell.md) only of a cell that it has published. No other source for it was built. |

@@ -76,11 +76,11 @@ func (s *sensor) Sense(stream umbrav1.HardwareService_SenseServer) error {
 	}
 }
 
-// listReadings returns a reading for each of the sorted cells. One that telemetry omits has limits of zero.
+// listReadings returns a reading for each of the sorted cells. One that telemetry omits is unavailable, with limits of zero.
 func listReadings(telemetry *umbrav1.PublishTelemetryRequest, cells []string) []*umbrav1.CellReading {
 	readings := make([]*umbrav1.CellReading, len(cells))
 	for index, name := range cells {
-		readings[index] = &umbrav1.CellReading{Cell: name}
+		readings[index] = &umbrav1.CellReading{Cell: name, Unavailable: true}
 	}
 	for _, cell := range telemetry.Cells {
 		if index, isOwn := slices.BinarySearch(cells, cell.Cell); isOwn {

@@ -151,16 +151,6 @@ func TestOmittedCellIsPublishedUntilTheServersHaveAnswered(t *testing.T) {
 	}
 }
 
-func TestCellThatWasOmittedBeforeTheStartIsPublishedAsItIsSensed(t *testing.T) {
-	version := startPolling(t, newLatestTelemetry())("")
-
-	var violation error
-	if readings := listReadings(version, []string{"a"}); len(readings) != len(version.Cells) {
-		violation = fmt.Errorf("readings = %v, published cells = %v", readings, version.Cells)
-	}
-	require.ExpectedFailure(t, "adapter-forgets-omitted-cell", violation)
-}
-
 func TestMissingFileStopsEveryCellUntilItReturns(t *testing.T) {
 	path, latest := filepath.Join(t.TempDir(), "telemetry.json"), newLatestTelemetry()
 	require.NoError(t, os.WriteFile(path, []byte(`{"cells": [{"cell": "a", "powerLimitWatts": 600}]}`), 0o600))

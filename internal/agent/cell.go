@@ -51,6 +51,8 @@ type cell struct {
 	mutex    sync.Mutex
 	core     *core.Cell
 	isClosed bool
+	// isReadingUnavailable is CellReading.unavailable of the last reading.
+	isReadingUnavailable atomic.Bool
 	// reading is the last one sensed. Its limits count only while hasLease is set.
 	reading    core.Reading
 	hasLease   bool
@@ -109,7 +111,7 @@ func (c *cell) readClock() int64 {
 		c.advanceCore(expiresAt) // The sandboxes stopped then, even if this process was stalled.
 	}
 	if c.hasLease || now >= expiresAt+sensorLossDelay {
-		c.core.SetSensorLost(!c.hasLease)
+		c.core.SetSensorLost(!c.hasLease || c.isReadingUnavailable.Load())
 	}
 	return now
 }

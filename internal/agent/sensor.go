@@ -204,6 +204,7 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
 		c.corePower.Store(max(0, sensed.CorePowerMilliwatts))
+		c.isReadingUnavailable.Store(sensed.Unavailable)
 		c.setReading(core.Reading{
 			Power:    subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts),
 			Heat:     subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts),

@@ -331,8 +331,11 @@ type CellReading struct {
 	// What one busy core draws; 7.5 W if zero. The agent holds each program to the
 	// CPU time that its granted power pays for.
 	CorePowerMilliwatts int64 `protobuf:"varint,8,opt,name=core_power_milliwatts,json=corePowerMilliwatts,proto3" json:"core_power_milliwatts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// True if the adapter has no data for the cell, and publishes none. The limits must
+	// then be zero. The agent reports that the cell has no sensor, so it gets no work.
+	Unavailable   bool `protobuf:"varint,9,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReading) Reset() {
@@ -419,6 +422,13 @@ func (x *CellReading) GetCorePowerMilliwatts() int64 {
 		return x.CorePowerMilliwatts
 	}
 	return 0
+}
+
+func (x *CellReading) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
 }
 
 // CellDraw is the present total of a cell's jobs, without the safety share and
@@ -777,7 +787,7 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
-	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xa2\x03\n" +
+	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xc4\x03\n" +
 	"\vCellReading\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
@@ -786,7 +796,8 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x16safety_heat_milliwatts\x18\x05 \x01(\x03R\x14safetyHeatMilliwatts\x129\n" +
 	"\x19backplane_bits_per_second\x18\x06 \x01(\x03R\x16backplaneBitsPerSecond\x128\n" +
 	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\x122\n" +
-	"\x15core_power_milliwatts\x18\b \x01(\x03R\x13corePowerMilliwatts\"\xfd\x01\n" +
+	"\x15core_power_milliwatts\x18\b \x01(\x03R\x13corePowerMilliwatts\x12 \n" +
+	"\vunavailable\x18\t \x01(\bR\vunavailable\"\xfd\x01\n" +
 	"\bCellDraw\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
 	"\x14job_power_milliwatts\x18\x02 \x01(\x03R\x12jobPowerMilliwatts\x12.\n" +
