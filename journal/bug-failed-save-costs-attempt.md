@@ -10,6 +10,4 @@
 
 **Cost.** One more checkpoint in such a call.
 
-**Limits.** A [restored call](bug-restored-call-denies-commit.md) gains the same, but still denies its commit if its last save fails.
-
 **Tests.** `TestCallSucceedsIfItsFailedSaveIsRepeated` and `TestSaveOnAFullDiskCostsNoAttempt`.

@@ -10,6 +10,8 @@
 
 **Cost.** The whole job, and not only the caller, waits for that report.
 
-**Open.** A restored call still saves the job again, and denies its commit if that save fails: on a full disk, or if the job becomes impossible to save before the launcher exits. To answer from the restored image, the driver would have to tell restored requests from new ones. That fix was not reached.
+**Second cause.** A restored call saves the job again, and denied its commit if that save failed, as on a full disk.
 
-**Tests.** `TestRestoredCallHoldsItsJobBeforeTheEngineStarts`, and the expected failure of `TestRestoredCallSucceedsWithoutANewImage`.
+**Second fix.** The driver lists the mailbox's requests before it starts the sandbox. Such a call still waits for the acknowledgement of a new checkpoint, and then succeeds even if the save has failed. That checkpoint repeats the restored state and its outputs, or a later state within the call. Answering at once would be wrong after a restore from a recovery point, which commits nothing.
+
+**Tests.** `TestRestoredCallHoldsItsJobBeforeTheEngineStarts` and `TestRestoredCallSucceedsWithoutANewImage`.

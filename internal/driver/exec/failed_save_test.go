@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -24,14 +23,19 @@ func (j *testJob) startWithFailingSaves() {
 
 func TestCallSucceedsIfItsFailedSaveIsRepeated(t *testing.T) {
 	t.Parallel()
-	j := saveAtFirstCall(t, "umbra checkpoint || exit 1")
-	j.onCheckpoint = sync.OnceFunc(func() {
+	j := saveAtFirstCall(t, "umbra checkpoint; umbra checkpoint || exit 1")
+	j.allowsInconsistentCalls.Store(true)
+	j.onCheckpoint = func() {
+		if len(j.checkpoints) != 1 { // The first checkpoint is that of the restored call, which needs no image.
+			return
+		}
+		j.allowsInconsistentCalls.Store(false)
 		if err := os.Remove(j.getManifestPath()); err != nil || j.isConsistent() {
 			t.Errorf("error = %v and isConsistent = %t, expected nil and false", err, j.isConsistent())
 		}
 		j.Resume()
 		j.pause()
-	})
+	}
 
 	j.startWithFailingSaves()
 
@@ -40,7 +44,7 @@ func TestCallSucceedsIfItsFailedSaveIsRepeated(t *testing.T) {
 
 func TestSaveOnAFullDiskCostsNoAttempt(t *testing.T) {
 	t.Parallel()
-	j := saveAtFirstCall(t, "umbra checkpoint || exit 1")
+	j := saveAtFirstCall(t, "umbra checkpoint; umbra checkpoint || exit 1")
 	j.allowsInconsistentCalls.Store(true)
 
 	j.startWithFailingSaves()

@@ -14,6 +14,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
+	"github.com/kobalt-orbital/umbra/internal/driver/mailbox"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -115,11 +116,15 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err error) {
 	var mailboxDirectory *os.Root
 	var notifications *os.File
+	var restoredRequests []string
 	if spec.Engine == nil {
 		i.stopRequests, err = i.serveSocket(&spec)
 	} else {
 		var openErr error
 		mailboxDirectory, openErr = os.OpenRoot(spec.Engine.MailboxDirectory)
+		if openErr == nil {
+			restoredRequests = mailbox.ListRequests(mailboxDirectory)
+		}
 		notifications, spec.Engine.Notifications, err = os.Pipe()
 		defer spec.Engine.Notifications.Close()
 		err = errors.Join(err, openErr)
@@ -132,7 +137,7 @@ func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err err
 	}
 	i.points.applyShare = i.applyShare
 	if spec.Engine != nil {
-		i.stopRequests = i.serveMailbox(mailboxDirectory, notifications)
+		i.stopRequests = i.serveMailbox(mailboxDirectory, restoredRequests, notifications)
 	}
 	return nil
 }

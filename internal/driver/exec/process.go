@@ -139,7 +139,9 @@ func (i *instance) DescribeImage() (image *ledgerpb.Image, failure string) {
 }
 
 // commitImage answers a call: it returns once a checkpoint of the job within that call is acknowledged.
-func (i *instance) commitImage(ctx context.Context) error {
+// If isRestored, the instance began within the call. The checkpoint of a failed save
+// repeats that state or a later one, so it commits the call too.
+func (i *instance) commitImage(ctx context.Context, isRestored bool) error {
 	p := i.process
 	err := i.gate.runUnpaused(ctx, func() error {
 		_, err := i.points.beginRequest()
@@ -166,7 +168,7 @@ func (i *instance) commitImage(ctx context.Context) error {
 			return err
 		}
 		p.mutex.Lock()
-		failure, hasFailed := p.failure, p.failureCount > failureCount
+		failure, hasFailed := p.failure, p.failureCount > failureCount && !isRestored
 		p.mutex.Unlock()
 		if hasFailed && failure == nil {
 			continue // A later save has succeeded, and the acknowledged version may be that of either.

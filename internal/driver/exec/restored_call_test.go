@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,9 +45,10 @@ func TestRestoredCallHoldsItsJobBeforeTheEngineStarts(t *testing.T) {
 	}
 }
 
+// No image contains the second call, so it must fail.
 func TestRestoredCallSucceedsWithoutANewImage(t *testing.T) {
 	t.Parallel()
-	j := saveAtFirstCall(t, "umbra checkpoint && echo committed; true")
+	j := saveAtFirstCall(t, "umbra checkpoint && echo committed; umbra checkpoint >/dev/null || echo denied")
 	j.allowsInconsistentCalls.Store(true)
 	j.startWithoutPower()
 	directory := filepath.Join(j.StateDirectory, driver.ImageDirectoryName)
@@ -58,9 +58,7 @@ func TestRestoredCallSucceedsWithoutANewImage(t *testing.T) {
 	j.SetPowerShare(1)
 
 	j.requireSuccess()
-	var violation error
-	if stdout := j.readLog(joblog.Stdout); stdout != "committed\n" {
-		violation = fmt.Errorf("stdout = %q, expected the call to succeed again", stdout)
+	if stdout := j.readLog(joblog.Stdout); stdout != "committed\ndenied\n" {
+		t.Errorf("stdout = %q, expected only the restored call to succeed", stdout)
 	}
-	require.ExpectedFailure(t, "restored-call-denies-commit", violation)
 }

@@ -50,8 +50,8 @@ func (i *instance) serveSocket(spec *sandbox.Spec) (stop func(), err error) {
 }
 
 // serveMailbox is serveSocket for a job under the engine, which must have been started with the other end of notifications.
-func (i *instance) serveMailbox(directory *os.Root, notifications *os.File) (stop func()) {
-	server := &mailbox.Server{Directory: directory, Answer: i.answerRequest, RunUnpaused: i.gate.runUnpaused}
+func (i *instance) serveMailbox(directory *os.Root, restoredRequests []string, notifications *os.File) (stop func()) {
+	server := &mailbox.Server{Directory: directory, Answer: i.answerRequest, RunUnpaused: i.gate.runUnpaused, RestoredRequests: restoredRequests}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -63,19 +63,19 @@ func (i *instance) serveMailbox(directory *os.Root, notifications *os.File) (sto
 }
 
 func (i *instance) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	status, text := i.answerRequest(request.Context(), request.Method, request.URL.Path, request.Body)
+	status, text := i.answerRequest(request.Context(), request.Method, request.URL.Path, request.Body, false)
 	response.WriteHeader(status)
 	_, _ = io.WriteString(response, text) // fails only if the caller has gone
 }
 
-func (i *instance) answerRequest(ctx context.Context, method, path string, body io.Reader) (status int, response string) {
+func (i *instance) answerRequest(ctx context.Context, method, path string, body io.Reader, isRestored bool) (status int, response string) {
 	name, isOutput := strings.CutPrefix(path, jobapi.OutputPrefix)
 	var err error
 	switch {
 	case method == http.MethodGet && path == jobapi.EpochPath:
 		return http.StatusOK, strconv.FormatUint(i.job.Task.Epoch, 10) + "\n"
 	case method == http.MethodPost && path == jobapi.CheckpointPath && i.process != nil:
-		err = i.commitImage(ctx)
+		err = i.commitImage(ctx, isRestored)
 	case method == http.MethodPost && path == jobapi.CheckpointPath:
 		err = i.commitCheckpoint(ctx)
 	case method == http.MethodPut && isOutput:

@@ -23,6 +23,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,10 +102,12 @@ func (p *Proxy) forwardRequest(request *http.Request) (status int, body string, 
 // Server is the agent's side. The job controls the directory, so nothing in it is trusted.
 type Server struct {
 	Directory *os.Root
-	// Answer handles one request. A request that an image holds unanswered is handled again after a restore.
-	Answer func(ctx context.Context, method, path string, body io.Reader) (status int, response string)
+	// Answer handles one request. A request that an image holds unanswered is handled again after a restore, with isRestored set.
+	Answer func(ctx context.Context, method, path string, body io.Reader, isRestored bool) (status int, response string)
 	// RunUnpaused calls change while no checkpoint reads the directory.
 	RunUnpaused func(ctx context.Context, change func() error) error
+	// RestoredRequests is the result of ListRequests from before the job could run.
+	RestoredRequests []string
 
 	mutex    sync.Mutex
 	inFlight map[string]bool
@@ -126,19 +129,29 @@ func (s *Server) Serve(ctx context.Context, notifications io.Reader) {
 	}
 }
 
-// claimRequests returns the requests that have neither a response nor a handler.
-func (s *Server) claimRequests() (claimed []string) {
-	directory, err := s.Directory.Open(".")
+// ListRequests returns the names of the complete requests in a mailbox. After an I/O error it omits some or all.
+func ListRequests(root *os.Root) (names []string) {
+	directory, err := root.Open(".")
 	if err != nil {
 		return nil
 	}
 	defer directory.Close()
-	fileNames, _ := directory.Readdirnames(maxEntryCount) // The next notification repeats the scan.
+	fileNames, _ := directory.Readdirnames(maxEntryCount)
+	for _, fileName := range fileNames {
+		if name, isRequest := strings.CutSuffix(fileName, requestSuffix); isRequest {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// claimRequests returns the requests that have neither a response nor a handler.
+func (s *Server) claimRequests() (claimed []string) {
+	names := ListRequests(s.Directory) // The next notification repeats the scan.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, fileName := range fileNames {
-		name, isRequest := strings.CutSuffix(fileName, requestSuffix)
-		if !isRequest || s.inFlight[name] || len(s.inFlight) >= maxEntryCount {
+	for _, name := range names {
+		if s.inFlight[name] || len(s.inFlight) >= maxEntryCount {
 			continue
 		}
 		// The proxy removes a request before its response, so with this order of checks none is answered twice.
@@ -166,7 +179,7 @@ func (s *Server) answerRequest(ctx context.Context, name string) {
 	defer file.Close()
 	body := bufio.NewReaderSize(file, maxLineBytes)
 	if method, path, err := readRequestLine(body); err == nil {
-		status, response = s.Answer(ctx, method, path, body)
+		status, response = s.Answer(ctx, method, path, body, slices.Contains(s.RestoredRequests, name))
 	}
 	// The job waits for the response, so a full disk only delays it.
 	for s.RunUnpaused(ctx, func() error { return s.writeResponse(name, status, response) }) != nil && ctx.Err() == nil {

@@ -21,7 +21,7 @@ func startServer(t *testing.T, directory string) (*atomic.Int64, io.Writer) {
 	var answerCount atomic.Int64
 	server := &Server{
 		Directory: require.Value(os.OpenRoot(directory)),
-		Answer: func(_ context.Context, method, path string, body io.Reader) (int, string) {
+		Answer: func(_ context.Context, method, path string, body io.Reader, _ bool) (int, string) {
 			answerCount.Add(1)
 			return http.StatusOK, fmt.Sprintf("%s %s %s", method, path, require.Value(io.ReadAll(body)))
 		},
