@@ -8,16 +8,17 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 )
 
 func (j *testJob) getManifestPath() string {
 	return filepath.Join(j.StateDirectory, driver.ImageDirectoryName, manifestFileName)
 }
 
-// startWithFailingSaves restores the job. Its saves fail with ENOSPC until the manifest is removed.
-func (j *testJob) startWithFailingSaves() {
+// startWithFailingSaves restores the job. Its saves fail with ENOSPC until the file at path is removed.
+func (j *testJob) startWithFailingSaves(path string) {
 	j.startWithoutPower()
-	require.NoError(j.t, errors.Join(os.RemoveAll(j.getManifestPath()), os.Symlink("/dev/full", j.getManifestPath())))
+	require.NoError(j.t, errors.Join(os.RemoveAll(path), os.Symlink("/dev/full", path)))
 	j.SetPowerShare(1)
 }
 
@@ -37,19 +38,21 @@ func TestCallSucceedsIfItsFailedSaveIsRepeated(t *testing.T) {
 		j.pause()
 	}
 
-	j.startWithFailingSaves()
+	j.startWithFailingSaves(j.getManifestPath())
 
 	j.requireSuccess()
 }
 
 func TestSaveOnAFullDiskCostsNoAttempt(t *testing.T) {
 	t.Parallel()
-	j := saveAtFirstCall(t, "umbra checkpoint; umbra checkpoint || exit 1")
-	j.allowsInconsistentCalls.Store(true)
+	for _, fileName := range []string{manifestFileName, gvisor.KernelFileName, gvisor.PageMetadataFileName} {
+		j := saveAtFirstCall(t, "umbra checkpoint; umbra checkpoint || exit 1")
+		j.allowsInconsistentCalls.Store(true)
 
-	j.startWithFailingSaves()
+		j.startWithFailingSaves(filepath.Join(j.StateDirectory, driver.ImageDirectoryName, fileName))
 
-	if exit, _ := j.awaitResult(); exit != (driver.Exit{Interrupted: true}) {
-		t.Errorf("exit = %+v, expected an interruption", exit)
+		if exit, _ := j.awaitResult(); exit != (driver.Exit{Interrupted: true}) {
+			t.Errorf("%s: exit = %+v, expected an interruption", fileName, exit)
+		}
 	}
 }

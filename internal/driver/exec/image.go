@@ -40,6 +40,8 @@ const (
 	minGrowthBytes      = 128 << 20
 	pageBufferBytes     = 1 << 20
 	minLargeExtentBytes = 16 << 20
+	// exhaustionProbeBytes exceeds a block of the file system.
+	exhaustionProbeBytes = 64 << 10
 )
 
 // errImageRejected marks an image that this host cannot restore.
@@ -252,7 +254,19 @@ func (i *image) streamImage(ctx context.Context, paused *sandbox.Sandbox, kernel
 	}()
 	err = paused.SaveImage(ctx, kernel, pageMetadata, pagesWriter)
 	pagesWriter.Close()
+	if err != nil {
+		err = cmp.Or(probeExhaustion(kernel), probeExhaustion(pageMetadata), err)
+	}
 	return cmp.Or(err, <-stored)
+}
+
+// probeExhaustion extends a file of a failed save, and returns the error if the host lacks a resource for that.
+// The engine reports a failed write without an errno, and at some offsets as a nil pointer dereference.
+func probeExhaustion(file *os.File) error {
+	if _, err := file.Write(make([]byte, exhaustionProbeBytes)); driver.IsExhaustion(err) {
+		return err
+	}
+	return nil
 }
 
 // fileIdentity changes with a file's content.
