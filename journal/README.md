@@ -239,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A failed call dropped the staged outputs | [bug-failed-call-drops-outputs](bug-failed-call-drops-outputs.md) |
 | A failed sync and a restart damaged the log | [bug-failed-sync-damages-log](bug-failed-sync-damages-log.md) |
 | A failed save in process mode denied a later commit, and cost an attempt | [bug-failed-save-costs-attempt](bug-failed-save-costs-attempt.md) |
+| A save on a nearly full disk reported a nil pointer dereference | [bug-engine-hides-full-disk](bug-engine-hides-full-disk.md) |
 | A failed task's outputs lacked their empty directories | [bug-failed-task-drops-empty-directories](bug-failed-task-drops-empty-directories.md) |
 | Repair kept a receiver that could reach no holder | [bug-failing-fetch-never-replaced](bug-failing-fetch-never-replaced.md) |
 | A new leader left a quota share unused | [bug-failover-strands-quota-share](bug-failover-strands-quota-share.md) |

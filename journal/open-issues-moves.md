@@ -50,11 +50,11 @@ The choice there is between a fraction of a watt and the state on the cell.
 
 ## A full disk damages a job's state
 
-`full-disk-damages-state`, finding 8 of the [audit](audit-after-0.1.0.md). A program meets a full disk, goes on, and fails later. A checkpoint in between holds the damage, so the free restart fails too, on a healthy cell, and is charged. No code was tried.
+`full-disk-damages-state`, finding 8 of the [audit](audit-after-0.1.0.md). A program meets a full disk, goes on, and fails later. A checkpoint in between holds the damage, so the free restart fails too, on a healthy cell, and is charged. A fix failed: the last of these options was tried on a cluster, and not kept.
 
 - Carrying the suspicion in the checkpoint gives more restarts from the same state, with the same end.
 - Returning to an earlier state discards an acknowledged checkpoint, and perhaps committed outputs.
-- Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile.
+- Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile. The first version missed a disk that was full for 13 s, because the agent probes only during its own operations. With a probe every 3 s, a job that had written nothing lost its work at its next call and ran again. A shortage between two probes would still escape.
 
 ## A cut stalls a move
 
