@@ -56,12 +56,13 @@ type Cell struct {
 	clockOffset int64
 
 	// isSynchronized holds from a session's full schedule to the session's end.
-	isSynchronized bool
-	sessionEndedAt int64
-	hasSchedule    bool
-	sequence       uint64
-	flags          *agentpb.ScheduleFlags
-	isDegraded     bool
+	isSynchronized     bool
+	sessionEndedAt     int64
+	hasSchedule        bool
+	sequence           uint64
+	flags              *agentpb.ScheduleFlags
+	isDegraded         bool
+	maintenanceWindows []*ledgerpb.MaintenanceWindow
 
 	lastReportNumber uint64
 	// reporters maps a report's number to the job that awaits its result.
@@ -136,7 +137,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
-		c.isDegraded = update.Record.Telemetry.GetDegraded()
+		c.isDegraded, c.maintenanceWindows = update.Record.Telemetry.GetDegraded(), update.Record.MaintenanceWindows
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}

@@ -74,7 +74,8 @@ const maxPowerTimeout = 10_000
 
 // computePowerTimeout returns how long the move of a signalled job waits for the job's power to return. Only the evacuation
 // of a healthy cell waits: any other move is due to a lack of capacity, or to a failure. The timeout takes at most half of
-// the time until graceDeadline, less the time to repeat the unsaved work if that fits.
+// the time until the first maintenance window, and of the time until graceDeadline. If a restart meets the task's deadline, the
+// latter excludes the time to repeat the unsaved work.
 func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
 	task := j.task
 	if task.Move.Reason != umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED || task.Move.Target == "" || c.isDegraded ||
@@ -83,8 +84,12 @@ func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
 	}
 	unsavedTime := (j.workDone - ledger.GetResumePoint(task).GetWorkDone()) / task.Spec.Power
 	slack := graceDeadline - j.grace.poweredAt
-	if slack >= unsavedTime {
+	restartTime := (ledger.ComputeTotalWork(task) - ledger.GetResumePoint(task).GetWorkDone()) / task.Spec.Power
+	if j.grace.poweredAt+c.clockOffset+restartTime <= task.Spec.Deadline {
 		slack -= unsavedTime
+	}
+	if len(c.maintenanceWindows) > 0 {
+		slack = min(slack, c.maintenanceWindows[0].Start-c.clockOffset-j.grace.poweredAt)
 	}
 	return min(maxPowerTimeout, slack/2)
 }

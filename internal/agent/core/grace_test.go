@@ -148,10 +148,13 @@ func TestEvacuationStopsWaitingForPower(t *testing.T) {
 		modify      func(*pb.Task)
 		waitTime    int64
 	}{
-		"timeout expires":             {30 * second, func(*pb.Task) {}, 10 * second},
-		"grace period ends":           {7 * second, func(*pb.Task) {}, 3 * second},
-		"restart has 2 s of slack":    {30 * second, func(task *pb.Task) { task.Move.GraceDeadline = 10 * second }, second},
-		"restart misses the deadline": {30 * second, func(task *pb.Task) { task.Move.GraceDeadline = 7 * second }, 1500},
+		"timeout expires":          {30 * second, func(*pb.Task) {}, 10 * second},
+		"grace period ends":        {7 * second, func(*pb.Task) {}, 3 * second},
+		"restart has 2 s of slack": {30 * second, func(task *pb.Task) { task.Move.GraceDeadline = 10 * second }, second},
+		"restart fits without margin": {30 * second, func(task *pb.Task) {
+			task.Move.GraceDeadline, task.Spec.Deadline = 7*second, task.Spec.Duration+7*second
+		}, 100},
+		"restart misses the deadline": {30 * second, func(task *pb.Task) { task.Move.GraceDeadline, task.Spec.Deadline = 7*second, task.Spec.Duration }, 1500},
 		"job forbids suspension":      {30 * second, func(task *pb.Task) { task.Spec.ForbidSuspension = true }, 100},
 		"move has no target":          {30 * second, func(task *pb.Task) { task.Move.Target = "" }, 100},
 		"job can save at any time":    {30 * second, func(task *pb.Task) { task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC }, 100},
@@ -177,6 +180,25 @@ func TestEvacuationStopsWaitingForPowerWhenItsCellDegrades(t *testing.T) {
 	h.elapse(100)
 
 	h.capture(core.PurposePrecopy)
+}
+
+func TestEvacuationStopsWaitingForPowerBeforeAMaintenance(t *testing.T) {
+	for startDelay, waitTime := range map[int64]int64{0: 100, 6 * second: 3 * second, hour: 10 * second} {
+		t.Run(fmt.Sprint("start_delay=", startDelay), func(t *testing.T) {
+			h := newHarness(t)
+			h.cutDuringEvacuation(30*second, func(*pb.Task) {})
+			start := h.now + startDelay
+
+			h.apply(&agentpb.ScheduleUpdate{}, &pb.Cell{MaintenanceWindows: []*pb.MaintenanceWindow{{Start: start, End: start + hour}}})
+
+			h.elapse(waitTime - 100)
+			if startDelay > 0 {
+				h.expectNoOperation(core.OperationCapture)
+			}
+			h.elapse(100)
+			h.capture(core.PurposePrecopy)
+		})
+	}
 }
 
 func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
