@@ -117,7 +117,7 @@ func (p *Planner) scheduleOverrunEviction(now int64, task *ledgerpb.Task) {
 }
 
 // findOverrunEvictor returns the booking to which an overrunning job has yet to yield its memory, if its
-// window begins within the job's next extension and its save time, and the memory that it lacks. Otherwise it returns nil.
+// window begins before the job's deadline and within its next extension and its save time, and the memory that it lacks. Otherwise it returns nil.
 func (p *Planner) findOverrunEvictor(now int64, task *ledgerpb.Task) (evictor *ledgerpb.Task, missingBytes int64) {
 	if task.Spec.MemoryBytes == 0 || p.findEvictionTime(now, task) != Never {
 		return nil, 0
@@ -130,7 +130,7 @@ func (p *Planner) findOverrunEvictor(now int64, task *ledgerpb.Task) (evictor *l
 		start, findShortage = now, cell.Timeline.FindConflict
 	}
 	shortfall, time := findShortage(timeline.Grant{Start: start, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
-	if time >= end {
+	if time >= min(end, task.Spec.Deadline) {
 		return nil, 0
 	}
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))

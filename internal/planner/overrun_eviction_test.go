@@ -178,3 +178,28 @@ func TestOverrunSavesBeforeABookingAfterAnySuspension(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrunDoesNotYieldToABookingAfterItsDeadline(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		for _, gap := range []int64{0, 2 * second} {
+			t.Run(fmt.Sprint("is_suspended=", isSuspended, "/gap=", gap), func(t *testing.T) {
+				s := newShardWithOverrun(t, 0, withGracePeriod(12*second), withMemory(cellMemory), withSmallState,
+					func(spec *pb.Spec) { spec.Deadline += minute - gap - hour })
+				start := s.now + minute
+				expectEqual(t, "deadline of the job", s.tasks["job"].Spec.Deadline, start-gap)
+				s.submit("other/booking", 100, 5*second, minute+6500, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+				s.advanceEndless("job", 26*second)
+				if isSuspended {
+					s.submit("short", 800, 14*second, hour, onPlatform("p1"))
+				}
+
+				s.advanceEndless("job", start-gap-second-s.now)
+
+				s.expectFirstInstanceRunning("job")
+				expectEqual(t, "job has a scheduled eviction", hasScheduledEviction(s.tasks["job"]), false)
+				s.advanceEndless("job", start+100-s.now)
+				s.expectStatus("other/booking", pb.Status_STATUS_STARTED)
+			})
+		}
+	}
+}
