@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -156,7 +157,9 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
 		case isMemoryEviction(old, task, hadReservation):
-			evictedTasks = append(evictedTasks, old)
+			if !l.isStoppedByCut(old) {
+				evictedTasks = append(evictedTasks, old)
+			}
 		case l.isExtendedUntilEviction(old, task):
 		case restatesEviction(old, task) && slices.Equal(old.EvictorIds, task.EvictorIds) && l.findOvercommitment(l.cells[task.Cell]) != nil:
 			// A job that is shed keeps the cause of its scheduled eviction.
@@ -392,6 +395,11 @@ func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 
 // findOvercommitment returns an error for the first time at which the reservations exceed the limits of cell, or nil.
 func (l *ledgerChecker) findOvercommitment(cell *ledgerpb.Cell) error {
+	return l.findOvercommitmentBefore(cell, math.MaxInt64)
+}
+
+// findOvercommitmentBefore is findOvercommitment for the times before end.
+func (l *ledgerChecker) findOvercommitmentBefore(cell *ledgerpb.Cell, end int64) error {
 	segments, times := l.listSegments(cell.Name), []int64{l.time}
 	for _, segment := range segments {
 		times = append(times, max(l.time, segment.Start))
@@ -401,7 +409,7 @@ func (l *ledgerChecker) findOvercommitment(cell *ledgerpb.Cell) error {
 	}
 	slices.Sort(times)
 	for _, time := range slices.Compact(times) {
-		if err := checkBudgetAt(cell, segments, time); err != nil {
+		if err := checkBudgetAt(cell, segments, time); err != nil && time < end {
 			return err
 		}
 	}

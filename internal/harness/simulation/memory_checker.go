@@ -26,6 +26,13 @@ func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
 	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(task.PendingStop) || isFenced && yieldsMemory(task.Decision))
 }
 
+// isStoppedByCut reports whether old forbids suspension, has a scheduled eviction, and runs until its cell's new limits are exceeded.
+// The stop of such a job keeps the cause of that eviction, but is not for the evictor.
+func (l *ledgerChecker) isStoppedByCut(old *ledgerpb.Task) bool {
+	return old.Spec.GetForbidSuspension() && len(old.EvictorIds) > 0 && yieldsMemory(old.Decision) && l.hasReservation(old) &&
+		l.findOvercommitmentBefore(l.cells[old.Cell], old.Reservation[len(old.Reservation)-1].End) != nil
+}
+
 // restatesEviction reports whether old has a scheduled eviction, whose reason task repeats.
 func restatesEviction(old, task *ledgerpb.Task) bool {
 	const preempted = umbrav1.ReasonCode_REASON_CODE_PREEMPTED
