@@ -173,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A cell stayed in its platform's former shard after a restore | [bug-cell-stays-in-former-shard](bug-cell-stays-in-former-shard.md) |
 | A cell that restarted without its sensor sent no data | [bug-cell-without-reading-sends-nothing](bug-cell-without-reading-sends-nothing.md) |
 | The history checker could run without bound | [bug-checker-search-is-unbounded](bug-checker-search-is-unbounded.md) |
+| The simulation reported a stop for a cut as a futile eviction | [bug-checker-reports-cut-as-eviction](bug-checker-reports-cut-as-eviction.md) |
 | Clients did not keep their timeouts | [bug-client-timeouts](bug-client-timeouts.md) |
 | An error of all clocks deleted the history | [bug-clock-error-deletes-history](bug-clock-error-deletes-history.md) |
 | A forecast published during a clock error lost its cuts | [bug-clock-error-drops-forecast](bug-clock-error-drops-forecast.md) |
@@ -219,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |
 | A slow move for an announced cut was never aborted | [bug-announced-cut-stalls-move](bug-announced-cut-stalls-move.md) |
 | A short cut during a drain discarded a job's unsaved work | [bug-short-cut-discards-grace-period](bug-short-cut-discards-grace-period.md) |
+| A drain's wait for power cost a task its deadline | [bug-power-wait-costs-deadline](bug-power-wait-costs-deadline.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |
 | A future conflict interrupted a job at once | [bug-early-interruption](bug-early-interruption.md) |
@@ -268,6 +270,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job restarted every second | [bug-overrun-restart-loop](bug-overrun-restart-loop.md) |
 | An overrunning job got half of its grace period | [bug-late-overrun-signal](bug-late-overrun-signal.md) |
 | A resumed overrunning job got its stop signal too late | [bug-resumed-overrun-misses-save-time](bug-resumed-overrun-misses-save-time.md) |
+| An overrunning job was stopped for a booking after its deadline | [bug-overrun-yields-to-late-booking](bug-overrun-yields-to-late-booking.md) |
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
 | A task starts on a shard that its cancellation has not reached | [bug-start-overtakes-cancellation](bug-start-overtakes-cancellation.md) |
