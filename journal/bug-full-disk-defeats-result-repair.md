@@ -8,6 +8,6 @@
 
 **Fix.** A repair that lacks a resource of the host reports that error, and is retried like a capture, for about 20 s.
 
-**Cost.** If the disk stays full, the job resumes elsewhere that much later.
+**Cost.** If the disk stays full, the job resumes elsewhere that much later. An independent test showed that a task with less slack is then rejected.
 
 **Test.** `TestRepairOfAResultIsRetriedAfterAFullDisk`.
