@@ -6,8 +6,9 @@
 
 **Fix.** Such a rate now stops the cell, like every other impossible value (`TestExcessiveBackplaneRateStopsItsCell`).
 
-**A wrong platform.** The adapter bisects a request that is refused for one, and sends the entry again on the platform that the refusal names. It remembers nothing, so this holds after a restart, and a retired cell may still return on another platform. The servers now report a wrong platform before a wrong publisher, which could hide it.
+**Open.** A fix of `wrong-platform-hides-cut` (`TestWrongPlatformHidesNoCut`) failed. The adapter bisected a refused request, and sent the entry again on the platform that the refusal named.
+An independent test showed three faults, so it was undone:
 
-**Cost.** Extra calls for each version while the file is wrong. The adapter depends on the text of the refusal, which `TestCutWithAWrongPlatformIsCommitted` checks against real servers.
-
-**Tests.** Also `TestWrongPlatformHidesNoCut`, `TestWrongPublisherDoesNotHideAWrongPlatform` and `TestWrongPlatformOutranksAWrongPublisher`.
+- A mistyped cell name bound another platform's cell to this adapter, and the cuts of that cell's own adapter were then refused.
+- 320 wrong entries among 640 delayed the cut of a correct one from 0.15 to 2.7 s.
+- A platform that is no valid name still hid the cut.

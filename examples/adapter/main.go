@@ -14,7 +14,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -24,7 +23,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -167,27 +165,12 @@ func needsRetry(err error) bool {
 	return client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded
 }
 
-// wrongPlatformPattern captures a cell's actual platform from the refusal of an entry that names another.
-var wrongPlatformPattern = regexp.MustCompile(`belongs to platform "([^"]+)"`)
-
 // publishValidCells publishes cells as part of version. One invalid entry refuses a whole request, so it then tries each half.
-// An agent senses an entry whatever its platform, so one with a wrong platform is published on the actual one.
 func publishValidCells(ctx context.Context, telemetry umbrav1.TelemetryServiceClient, version *umbrav1.PublishTelemetryRequest, cells []*umbrav1.CellTelemetry) error {
-	publishCells := func(entries ...*umbrav1.CellTelemetry) error {
-		_, err := telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{
-			Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: entries,
-		})
-		return err
-	}
-	err := publishCells(cells...)
-	platformMatch := wrongPlatformPattern.FindStringSubmatch(status.Convert(err).Message())
-	if platformMatch != nil && len(cells) == 1 {
-		slog.Error("correcting a wrong platform", "cell", cells[0].Cell, "platform", cells[0].Platform, "actual_platform", platformMatch[1])
-		corrected := proto.CloneOf(cells[0])
-		corrected.Platform = platformMatch[1]
-		return publishCells(corrected)
-	}
-	if platformMatch == nil && status.Code(err) != codes.InvalidArgument || len(cells) <= 1 {
+	_, err := telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{
+		Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: cells,
+	})
+	if status.Code(err) != codes.InvalidArgument || len(cells) <= 1 {
 		return err
 	}
 	firstErr := publishValidCells(ctx, telemetry, version, cells[:len(cells)/2])

@@ -58,7 +58,7 @@ type platformServer struct{ limitWatts float64 }
 
 func (s *platformServer) PublishTelemetry(_ context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
 	if request.Cells[0].Platform != "p0" {
-		return nil, status.Error(codes.FailedPrecondition, `cell "a" belongs to platform "p0", not "p1"`)
+		return nil, status.Error(codes.FailedPrecondition, "the cell belongs to platform p0")
 	}
 	s.limitWatts = request.Cells[0].PowerLimitWatts
 	return &umbrav1.PublishTelemetryResponse{}, nil
@@ -79,9 +79,11 @@ func TestWrongPlatformHidesNoCut(t *testing.T) {
 	cancel()
 	publisher.Wait()
 
+	var err error
 	if server.limitWatts > 600 {
-		t.Errorf("published limit = %v W, expected at most 600", server.limitWatts)
+		err = fmt.Errorf("published limit = %v W, expected at most 600", server.limitWatts)
 	}
+	require.ExpectedFailure(t, "wrong-platform-hides-cut", err)
 }
 
 // strictServer refuses a whole request if one of its cells has no name.

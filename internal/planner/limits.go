@@ -48,7 +48,7 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 // publishTelemetry commits each publication, together with the shedding that it
 // forces, in a transaction of its own. It drops those that are not the cell's newest.
 func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
-	result, hasNewCells, hasWrongPlatform := &ledgerpb.Result{}, false, false
+	result, hasNewCells := &ledgerpb.Result{}, false
 	for _, publication := range command.Publications {
 		var record *ledgerpb.Cell
 		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
@@ -59,15 +59,13 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 			continue
 		}
 		if record.Platform != publication.Platform {
-			// examples/adapter reads the platform from this message, so REFUSAL_WRONG_PUBLISHER must not replace it.
-			hasWrongPlatform = true
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 				record.Name, record.Platform, publication.Platform)
 			continue
 		}
 		publication, refusal := bindPublication(now, record.Telemetry, publication)
 		if refusal != nil {
-			if !isRetired && !hasWrongPlatform {
+			if !isRetired {
 				result = refusal
 			}
 			continue

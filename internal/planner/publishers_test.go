@@ -44,14 +44,3 @@ func TestCellIsBoundToItsPublisherUntilItsTelemetryExpires(t *testing.T) {
 		}
 	}
 }
-
-func TestWrongPublisherDoesNotHideAWrongPlatform(t *testing.T) {
-	s := newTestShard(t, 1, 2)
-	bound, misplaced, foreign := s.newPublication("p0-c1", 2000), s.newPublication("p0-c0", 600), s.newPublication("p0-c1", 600)
-	bound.Telemetry.Publisher, misplaced.Platform, foreign.Telemetry.Publisher = "a", "p1", "b"
-	s.execute(newPublishCommand(bound))
-	command := newPublishCommand(misplaced)
-	command.GetPublish().Publications = append(command.GetPublish().Publications, foreign)
-
-	expectEqual(t, "refusal", s.tryCommand(command).Refusal, ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM)
-}

@@ -130,13 +130,9 @@ func (s *telemetryService) executePublications(ctx context.Context, shard uint32
 }
 
 // selectPublicationError returns the first of errs after which a publisher must send its request again, or else the first refusal.
-// A wrong platform precedes other refusals, since the publisher can correct it.
 func selectPublicationError(errs ...error) error {
 	finalCodes := []codes.Code{codes.OK, codes.PermissionDenied, codes.InvalidArgument, codes.FailedPrecondition}
 	if index := slices.IndexFunc(errs, func(err error) bool { return !slices.Contains(finalCodes, status.Code(err)) }); index >= 0 {
-		return errs[index]
-	}
-	if index := slices.IndexFunc(errs, func(err error) bool { return status.Code(err) == codes.FailedPrecondition }); index >= 0 {
 		return errs[index]
 	}
 	return cmp.Or(errs...)

@@ -31,10 +31,3 @@ func TestUncommittedPublicationOutranksARefusedOne(t *testing.T) {
 		}
 	}
 }
-
-func TestWrongPlatformOutranksAWrongPublisher(t *testing.T) {
-	err := selectPublicationError(status.Error(codes.PermissionDenied, "bound"), status.Error(codes.FailedPrecondition, "wrong platform"))
-	if status.Code(err) != codes.FailedPrecondition {
-		t.Errorf("error = %v, expected the wrong platform", err)
-	}
-}
