@@ -1,15 +1,16 @@
 # A drain's wait for power cost a task its deadline
 
-**Found by** an independent test of the latest fixes, as `power-wait-costs-deadline` and `power-wait-enters-maintenance`. Both are regressions of [the wait for power](bug-short-cut-discards-grace-period.md).
+**Found by** two independent tests of the latest fixes. All four bugs were regressions of [the wait for power](bug-short-cut-discards-grace-period.md), and showed when a drained job's power did not return.
 
-**Symptom.** A drained job lost its power during its grace period. A restart had 7 s of slack, but the move waited 10 s, and the task was rejected.
-A move also waited 10 s inside a maintenance window, so a switch-off stranded its job.
+| Bug | Symptom | Cause |
+| --- | --- | --- |
+| `power-wait-costs-deadline` | A restart had 7 s of slack, the move waited 10 s, and the task was rejected. | The timeout judged by `GraceDeadline`, which has margins, whether a restart fits. |
+| `power-wait-enters-maintenance` | The move waited inside a maintenance window, and a switch-off stranded its job. | The timeout ignored maintenance windows. |
+| `power-wait-ignores-shortened-deadline` | A task whose deadline was shortened in its grace period was rejected. | No update changes `GraceDeadline`. |
+| `wait-rejects-overdeclared-job` | A job that declared 40 s, needed 26 s and had 39 s was rejected after a wait of 7 s. | The slack follows from the declared duration. |
 
-**Cause.** `computePowerTimeout` judged by `GraceDeadline` whether a restart fits. That has margins, and already counts the work since the move began as remaining. A restart that fitted was judged not to, and got the longest wait.
-The timeout also ignored maintenance windows, in which power cannot return.
+**Fix.** The wait was removed. Further bounds on the timeout had fixed the first two bugs, and a trial patch the third. No timeout avoids the last, because the agent knows neither the job's true duration nor that of the cut.
 
-**Fix.** The task's deadline decides whether a restart fits. The wait also takes at most half of the time until the cell's first maintenance window. The planner keeps the windows sorted.
+**Cost.** A short cut again discards the unsaved work of a drained job. Its task is rejected if a restart misses the deadline, as one was after a cut of 1.5 s that it survived with the wait.
 
-**Cost.** A job with little slack or a near maintenance waits less or not at all, so a short cut can discard its unsaved work. A window that has ended also prevents the wait until the planner's next check removes it.
-
-**Tests.** In `core`: `TestEvacuationStopsWaitingForPower/restart_fits_without_margin` and `TestEvacuationStopsWaitingForPowerBeforeAMaintenance`.
+**Test.** `core.TestEvacuationKeepsItsGracePeriodThroughAShortCut` is an expected failure, so it fails if a drain waits.

@@ -1,4 +1,4 @@
-# A short cut during a drain discarded a job's unsaved work
+# A short cut during a drain discards a job's unsaved work (failed fix)
 
 **Found by** an independent test of moves, as `short-cut-discards-grace-period`.
 
@@ -6,9 +6,9 @@
 
 **Cause.** The agent began the move as soon as the job had no power. The [earlier fix](bug-cut-stalls-move.md) continued the grace period only while a pre-copy lasted, and this job had no state to pre-copy.
 
-**Fix.** The evacuation of a healthy cell waits up to 10 s for the power of a signalled job that saves only on that signal. The wait ends with the grace period, and when the cell degrades.
-It takes at most half of the slack that a restart from the last checkpoint has. A wait for the whole grace period could hold the platform's pipeline of moves for 10 minutes.
+**Attempt.** The evacuation of a healthy cell waited for the power of a signalled job that saves only on that signal, for up to 10 s and half of the slack of a restart.
+That kept the work through a short cut. Under a lasting cut it caused [four regressions](bug-power-wait-costs-deadline.md), three of which rejected a task that otherwise succeeds.
 
-**Cost.** Under a lasting cut, each such move holds its slot in the pipeline for up to 10 s longer. A job whose restart only meets the deadline if it needs less than its duration has that much less time too. [Other moves still do not wait](open-issues-moves.md#a-cut-stalls-a-move).
+**Outcome.** The fix failed and was undone. The bug [stays open](open-issues-moves.md#a-cut-stalls-a-move) as a case of `cut-stalls-move`.
 
-**Tests.** In `core`: `TestEvacuationKeepsItsGracePeriodThroughAShortCut`, `TestEvacuationStopsWaitingForPower` and `TestEvacuationStopsWaitingForPowerWhenItsCellDegrades`.
+**Test.** `core.TestEvacuationKeepsItsGracePeriodThroughAShortCut`, an expected failure.

@@ -58,12 +58,12 @@ The choice there is between a fraction of a watt and the state on the cell.
 
 ## A cut stalls a move
 
-`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). No code was tried for the rest.
+`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). A fix failed for the last of these cases. No code was tried for the others.
 
 - After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
 - A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
 - A move without a target ends in a fence, whatever the limit does.
-- With nothing to pre-copy, the handoff commits within 0.1 s of a cut. Only the drain of a healthy cell [waits for the power](bug-short-cut-discards-grace-period.md), for up to 10 s. A degraded cell may die meanwhile, and a rebalancing may have an eviction ahead.
+- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. A drain's wait for the power [was tried and undone](bug-short-cut-discards-grace-period.md).
 
 ## A move outlasts its deadline
 

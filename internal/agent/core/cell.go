@@ -56,13 +56,11 @@ type Cell struct {
 	clockOffset int64
 
 	// isSynchronized holds from a session's full schedule to the session's end.
-	isSynchronized     bool
-	sessionEndedAt     int64
-	hasSchedule        bool
-	sequence           uint64
-	flags              *agentpb.ScheduleFlags
-	isDegraded         bool
-	maintenanceWindows []*ledgerpb.MaintenanceWindow
+	isSynchronized bool
+	sessionEndedAt int64
+	hasSchedule    bool
+	sequence       uint64
+	flags          *agentpb.ScheduleFlags
 
 	lastReportNumber uint64
 	// reporters maps a report's number to the job that awaits its result.
@@ -137,7 +135,6 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
-		c.isDegraded, c.maintenanceWindows = update.Record.Telemetry.GetDegraded(), update.Record.MaintenanceWindows
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}

@@ -1,9 +1,6 @@
 package core
 
-import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
-)
+import "github.com/kobalt-orbital/umbra/internal/ledger"
 
 // gracePeriod is the time that a job has, after its stop signal, to save its state
 // and request a checkpoint. An instance gets one, however many moves are attempted.
@@ -11,8 +8,6 @@ type gracePeriod struct {
 	endsAt int64
 	// requestID is the last checkpoint request before the signal.
 	requestID uint64
-	// poweredAt is the last time at which followGracePeriod found the job with power.
-	poweredAt int64
 }
 
 // hasFinalRequest reports whether the job waits in a request that followed its
@@ -22,7 +17,7 @@ func (j *job) hasFinalRequest() bool {
 }
 
 // followGracePeriod signals a job whose move is pending, and holds the move until
-// the job has responded. A job without power cannot respond, so the move waits for it only for computePowerTimeout.
+// the job has responded. A job without power cannot respond, so nothing waits for it until its power returns.
 // The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
@@ -55,43 +50,11 @@ func (c *Cell) followGracePeriod(j *job) {
 		c.effects.SendStopSignal(j.id)
 	}
 	m.state = movePending
-	if j.grace == nil {
-		return
-	}
-	if hasPower {
-		j.grace.poweredAt = c.now
-	}
-	mayRespond := hasPower || c.now < j.grace.poweredAt+c.computePowerTimeout(j, deadline)
-	if mayRespond && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
+	if j.grace != nil && hasPower && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
 		m.state = moveInGrace
 		// Power is granted after the jobs have advanced, so its loss does not wake the job.
 		j.wakeBy(c.now + gracePollInterval)
 	}
-}
-
-// maxPowerTimeout bounds computePowerTimeout, because a waiting move can delay the other moves of its platform.
-const maxPowerTimeout = 10_000
-
-// computePowerTimeout returns how long the move of a signalled job waits for the job's power to return. Only the evacuation
-// of a healthy cell waits: any other move is due to a lack of capacity, or to a failure. The timeout takes at most half of
-// the time until the first maintenance window, and of the time until graceDeadline. If a restart meets the task's deadline, the
-// latter excludes the time to repeat the unsaved work.
-func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
-	task := j.task
-	if task.Move.Reason != umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED || task.Move.Target == "" || c.isDegraded ||
-		task.Spec.ForbidSuspension || !ledger.SavesOnStopSignal(task) {
-		return 0
-	}
-	unsavedTime := (j.workDone - ledger.GetResumePoint(task).GetWorkDone()) / task.Spec.Power
-	slack := graceDeadline - j.grace.poweredAt
-	restartTime := (ledger.ComputeTotalWork(task) - ledger.GetResumePoint(task).GetWorkDone()) / task.Spec.Power
-	if j.grace.poweredAt+c.clockOffset+restartTime <= task.Spec.Deadline {
-		slack -= unsavedTime
-	}
-	if len(c.maintenanceWindows) > 0 {
-		slack = min(slack, c.maintenanceWindows[0].Start-c.clockOffset-j.grace.poweredAt)
-	}
-	return min(maxPowerTimeout, slack/2)
 }
 
 // isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -110,95 +109,29 @@ func TestGracePeriodContinuesAfterACutThatOutlastsThePrecopy(t *testing.T) {
 	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
-// cutDuringEvacuation takes the reservation of a program 4 s into the grace period of its evacuation, and returns it too.
-func (h *harness) cutDuringEvacuation(gracePeriod int64, modify func(*pb.Task)) (*pb.Task, []*pb.Segment) {
-	task := h.startSignalledMove(func(task *pb.Task) { task.Spec.StopGracePeriod = gracePeriod })
+func TestEvacuationKeepsItsGracePeriodThroughAShortCut(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(task *pb.Task) { task.Spec.StopGracePeriod = 30 * second })
 	task.Move.Reason = umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
-	modify(task)
 	h.put(task)
 	h.elapse(4 * second)
+	h.expectNoOperation(core.OperationCapture)
 	reservation := task.Reservation
 	task.Reservation = nil
 	h.put(task)
-	return task, reservation
-}
-
-func TestEvacuationKeepsItsGracePeriodThroughAShortCut(t *testing.T) {
-	h := newHarness(t)
-	task, reservation := h.cutDuringEvacuation(30*second, func(*pb.Task) {})
 	h.elapse(9 * second)
 	h.expectPower(0)
-	h.expectNoOperation(core.OperationCapture)
 
 	task.Reservation = reservation
 	h.put(task)
 	h.elapse(9 * second)
 
-	h.expectPower(task.Spec.Power)
-	h.expectNoOperation(core.OperationCapture)
-	h.cell.RequestCheckpoint(task.Id, task.Epoch)
-	h.cell.Advance(h.now)
-	h.capture(core.PurposePrecopy)
 	h.expectSignalCount(1)
-}
-
-func TestEvacuationStopsWaitingForPower(t *testing.T) {
-	for name, test := range map[string]struct {
-		gracePeriod int64
-		modify      func(*pb.Task)
-		waitTime    int64
-	}{
-		"timeout expires":          {30 * second, func(*pb.Task) {}, 10 * second},
-		"grace period ends":        {7 * second, func(*pb.Task) {}, 3 * second},
-		"restart has 2 s of slack": {30 * second, func(task *pb.Task) { task.Move.GraceDeadline = 10 * second }, second},
-		"restart fits without margin": {30 * second, func(task *pb.Task) {
-			task.Move.GraceDeadline, task.Spec.Deadline = 7*second, task.Spec.Duration+7*second
-		}, 100},
-		"restart misses the deadline": {30 * second, func(task *pb.Task) { task.Move.GraceDeadline, task.Spec.Deadline = 7*second, task.Spec.Duration }, 1500},
-		"job forbids suspension":      {30 * second, func(task *pb.Task) { task.Spec.ForbidSuspension = true }, 100},
-		"move has no target":          {30 * second, func(task *pb.Task) { task.Move.Target = "" }, 100},
-		"job can save at any time":    {30 * second, func(task *pb.Task) { task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC }, 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			h.cutDuringEvacuation(test.gracePeriod, test.modify)
-			h.elapse(test.waitTime - 1)
-			h.expectNoOperation(core.OperationCapture)
-			h.elapse(1)
-			h.capture(core.PurposePrecopy)
-		})
+	var violation error
+	if h.findOperation(core.OperationCapture) != nil {
+		violation = fmt.Errorf("a capture began within 22 s of the signal, expected none before the job's request or stop_grace_period=%d ms", task.Spec.StopGracePeriod)
 	}
-}
-
-func TestEvacuationStopsWaitingForPowerWhenItsCellDegrades(t *testing.T) {
-	h := newHarness(t)
-	h.cutDuringEvacuation(30*second, func(*pb.Task) {})
-	h.elapse(second)
-	h.expectNoOperation(core.OperationCapture)
-
-	h.apply(&agentpb.ScheduleUpdate{}, &pb.Cell{Telemetry: &pb.Telemetry{Degraded: true}})
-	h.elapse(100)
-
-	h.capture(core.PurposePrecopy)
-}
-
-func TestEvacuationStopsWaitingForPowerBeforeAMaintenance(t *testing.T) {
-	for startDelay, waitTime := range map[int64]int64{0: 100, 6 * second: 3 * second, hour: 10 * second} {
-		t.Run(fmt.Sprint("start_delay=", startDelay), func(t *testing.T) {
-			h := newHarness(t)
-			h.cutDuringEvacuation(30*second, func(*pb.Task) {})
-			start := h.now + startDelay
-
-			h.apply(&agentpb.ScheduleUpdate{}, &pb.Cell{MaintenanceWindows: []*pb.MaintenanceWindow{{Start: start, End: start + hour}}})
-
-			h.elapse(waitTime - 100)
-			if startDelay > 0 {
-				h.expectNoOperation(core.OperationCapture)
-			}
-			h.elapse(100)
-			h.capture(core.PurposePrecopy)
-		})
-	}
+	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
 func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
