@@ -22,3 +22,15 @@ An independent test on real processes showed `lost-overrun-repeats-postponement`
 **Outcome.** A fix was not reached. It must shorten a grace period that has begun, which costs the job its unsaved work.
 
 **Tests.** `TestCriticalTaskPreemptsAJobThatSavesForAPreemption` and `TestCriticalTaskPreemptsAnOverrunThatSavesForTheQuotaOfAnotherTenant`.
+
+## `extended-deadline-misses-save-time`
+
+**Found by** an independent test of the latest fixes. It is not a regression of those.
+
+**Symptom.** An overrunning job's deadline was 2 s before a booking, and an update extended it 16 s before that booking. The job got 5 s of its grace period of 12 s, and restarted from the beginning.
+
+**Cause.** Only the end of an extension calls `scheduleOverrunEviction`, which ignores a booking after the deadline. `amendLiveTask` does not call it.
+
+**Outcome.** A fix was not reached. The update must schedule the eviction.
+
+**Test.** `TestOverrunGetsItsSaveTimeAfterItsDeadlineIsExtendedBeyondABooking`.

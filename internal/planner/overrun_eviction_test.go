@@ -112,6 +112,17 @@ func TestOverrunThatSavedEarlyForAnEvictionRunsBeforeItSavesAgain(t *testing.T) 
 	}
 }
 
+// checkSaveTime advances to the job's save, and returns an error if it begins less than the grace period before evictionTime.
+func (s *testShard) checkSaveTime(requestID string, evictionTime int64) error {
+	for s.now < evictionTime && s.tasks[requestID].Move == nil {
+		s.advanceEndless(requestID, 50)
+	}
+	if gracePeriod := s.tasks[requestID].Spec.StopGracePeriod; evictionTime-s.now < gracePeriod {
+		return fmt.Errorf("the save began %d ms before the eviction, expected at least stop_grace_period=%d ms", evictionTime-s.now, gracePeriod)
+	}
+	return nil
+}
+
 func TestResumedOverrunGetsItsSaveTimeBeforeABooking(t *testing.T) {
 	checkSaveTime := func(isSuspended bool) error {
 		s := newShardWithOverrun(t, 0, withGracePeriod(12*second), withMemory(cellMemory), withSmallState)
@@ -124,14 +135,7 @@ func TestResumedOverrunGetsItsSaveTimeBeforeABooking(t *testing.T) {
 		s.advanceEndless("job", 18*second)
 		expectEqual(t, "power of the job", s.sumPower("job"), 800)
 
-		for s.now < start && s.tasks["job"].Move == nil {
-			s.advanceEndless("job", 50)
-		}
-
-		if start-s.now < 12*second {
-			return fmt.Errorf("the save began %d ms before the eviction, expected at least the grace period of 12 s", start-s.now)
-		}
-		return nil
+		return s.checkSaveTime("job", start)
 	}
 
 	require.NoError(t, checkSaveTime(false))
@@ -202,4 +206,22 @@ func TestOverrunDoesNotYieldToABookingAfterItsDeadline(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOverrunGetsItsSaveTimeAfterItsDeadlineIsExtendedBeyondABooking(t *testing.T) {
+	checkSaveTime := func(updateDelay int64) error {
+		s := newShardWithOverrun(t, 0, withGracePeriod(12*second), withMemory(cellMemory), withSmallState,
+			func(spec *pb.Spec) { spec.Deadline += 58*second - hour })
+		start := s.now + minute
+		s.submit("other/booking", 100, 5*second, minute+6500, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+		s.advanceEndless("job", updateDelay)
+
+		s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: start + hour}))
+
+		expectEqual(t, "deadline of the job", s.tasks["job"].Spec.Deadline, start+hour)
+		return s.checkSaveTime("job", start)
+	}
+
+	require.NoError(t, checkSaveTime(0))
+	require.ExpectedFailure(t, "extended-deadline-misses-save-time", checkSaveTime(44*second))
 }
