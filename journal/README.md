@@ -466,6 +466,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
 | A restored checkpoint call denied its commit | [bug-restored-call-denies-commit](bug-restored-call-denies-commit.md) |
+| A restored checkpoint call hid a full disk | [bug-restored-call-hides-full-disk](bug-restored-call-hides-full-disk.md) |
 | A restored checkpoint call was answered without an image | [bug-restored-call-precedes-engine](bug-restored-call-precedes-engine.md) |
 | A restore lost the pins of inputs | [bug-restore-loses-pins](bug-restore-loses-pins.md) |
 | A restore revived a used join token | [bug-restore-revives-join-token](bug-restore-revives-join-token.md) |

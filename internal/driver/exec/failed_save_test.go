@@ -56,3 +56,15 @@ func TestSaveOnAFullDiskCostsNoAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDiskInARestoredCallCostsNoAttempt(t *testing.T) {
+	t.Parallel()
+	j := saveAtFirstCall(t, "umbra checkpoint; test $(umbra epoch) = 3")
+	j.allowsInconsistentCalls.Store(true)
+
+	j.startWithFailingSaves(j.getManifestPath())
+
+	if exit, _ := j.awaitResult(); exit != (driver.Exit{Interrupted: true}) {
+		t.Errorf("exit = %+v, expected an interruption", exit)
+	}
+}

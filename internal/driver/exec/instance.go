@@ -44,7 +44,7 @@ type instance struct {
 	process *processMode
 	// stopRequests waits for the job's requests in progress.
 	stopRequests func()
-	// hasExhaustionError is set once a call of the job has failed because the agent lacked a resource.
+	// hasExhaustionError is set once a call of the job, or its save, has failed because the agent lacked a resource.
 	hasExhaustionError atomic.Bool
 	// isSignalled is set once the stop signal is sent. A job that gets it may exit
 	// with any exit status, so the instance no longer decides the task's outcome.

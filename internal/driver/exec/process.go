@@ -168,13 +168,16 @@ func (i *instance) commitImage(ctx context.Context, isRestored bool) error {
 			return err
 		}
 		p.mutex.Lock()
-		failure, hasFailed := p.failure, p.failureCount > failureCount && !isRestored
+		failure, hasFailed := p.failure, p.failureCount > failureCount
 		p.mutex.Unlock()
-		if hasFailed && failure == nil {
+		if hasFailed && failure == nil && !isRestored {
 			continue // A later save has succeeded, and the acknowledged version may be that of either.
 		}
 		i.points.endRequest()
-		if hasFailed {
+		if hasFailed && driver.IsExhaustion(failure) {
+			i.hasExhaustionError.Store(true)
+		}
+		if hasFailed && !isRestored {
 			return fmt.Errorf("nothing was committed: %w", failure)
 		}
 		return nil
