@@ -465,6 +465,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a task another tenant's outputs | [bug-restore-other-owner](bug-restore-other-owner.md) |
 | A restore showed a success as a failure | [bug-restore-outcome](bug-restore-outcome.md) |
 | A restore made a group's dependencies unknown | [bug-restore-splits-group](bug-restore-splits-group.md) |
+| A replaced agent kept its session | [bug-replaced-agent-keeps-session](bug-replaced-agent-keeps-session.md) |
 | A restored checkpoint call denied its commit | [bug-restored-call-denies-commit](bug-restored-call-denies-commit.md) |
 | A restored checkpoint call hid a full disk | [bug-restored-call-hides-full-disk](bug-restored-call-hides-full-disk.md) |
 | A restored checkpoint call was answered without an image | [bug-restored-call-precedes-engine](bug-restored-call-precedes-engine.md) |

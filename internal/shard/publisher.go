@@ -97,17 +97,16 @@ func (p *publisher) addSession(session *Session, now int64) {
 }
 
 func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleUpdate) {
-	session := cell.session
-	if session.isSinkClosed {
-		return
+	session, earlier := cell.session, p.cells.Get(cell.name)
+	if earlier != nil && earlier.session != session {
+		// The ledger may now name another agent, so the earlier one must register again even if session has ended.
+		p.closeSession(earlier.session)
 	}
-	switch earlier := p.cells.Get(cell.name); {
+	switch {
+	case session.isSinkClosed:
+		return
 	case earlier != nil && earlier.session == session:
 		cell = earlier
-	case earlier != nil:
-		// If the earlier stream is the live one, it must not go on with a schedule that no longer changes.
-		p.closeSession(earlier.session)
-		fallthrough
 	default:
 		p.cells.Put(cell.name, cell)
 		cell.index, p.attachedCells = len(p.attachedCells), append(p.attachedCells, cell)

@@ -97,6 +97,13 @@ func TestSessionEnds(t *testing.T) {
 		"another stream registers its cell": func(f *fixture, _ *testAgent) {
 			f.HandleSessionRequest(f.OpenSession(&testAgent{}), &agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{makeRegistration(0)}})
 		},
+		"another stream ends while its registration commits": func(f *fixture, _ *testAgent) {
+			session, registration := f.OpenSession(&testAgent{}), makeRegistration(0)
+			registration.Agent.BootId++
+			f.HandleSessionRequest(session, &agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{registration}})
+			f.step()
+			f.CloseSession(session)
+		},
 		"it reports for another cell": func(f *fixture, agent *testAgent) {
 			f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Report: &ledgerpb.Report{Cell: "p9-c9"}}}})
 		},
