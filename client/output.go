@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -160,20 +159,13 @@ func (d *outputDownload) writePiece(piece *umbrav1.ReadOutputsResponse) error {
 }
 
 // finishFile completes the first pending file, or queues it again if earlier bytes on disk were wrong.
-// expectedSHA256 is empty if the server runs release 0.1.0. Only bytes from this call are trusted then.
-func (d *outputDownload) finishFile(expectedSHA256 string) (err error) {
+func (d *outputDownload) finishFile(expectedSHA256 string) error {
 	file := d.pending[0]
 	d.pending = d.pending[1:]
-	switch {
-	case file.offset != file.sizeBytes:
+	if file.offset != file.sizeBytes {
 		return fmt.Errorf("the server ended output %q at offset %d, expected %d", file.name, file.offset, file.sizeBytes)
-	case expectedSHA256 != "":
-		err = file.finish(expectedSHA256)
-	case file.isResumed:
-		err = cmp.Or(file.reset(), errStaleContent)
-	default:
-		err = cmp.Or(file.appendData(nil), file.publish())
 	}
+	err := file.finish(expectedSHA256)
 	if errors.Is(err, errStaleContent) {
 		d.doneBytes -= file.sizeBytes
 		d.queued = append(d.queued, file)

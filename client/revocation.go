@@ -156,6 +156,5 @@ func (r *revocationChecker) fetchList(ctx context.Context, server *endpoint) boo
 		lists[readServerIdentity(answering.AuthInfo)] = response.MinGenerations
 		r.lists.Store(&lists)
 	}
-	// A server of release 0.1.0 has no list.
-	return err == nil || status.Code(err) == codes.Unimplemented
+	return err == nil
 }

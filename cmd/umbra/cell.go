@@ -137,7 +137,7 @@ func newCellDrainCommand() *cobra.Command {
 			cell, err = waitUntilDrained(command, cluster, cell)
 		}
 		return printResponse(command, cell, err, func(rows *table) {
-			if isDrained(cell) {
+			if cell.SafeToSwitchOff {
 				rows.addRow(cell.Name + " is drained: it holds no job and no needed copy.")
 			} else {
 				rows.addRow(cell.Name + " is draining; " + describeContents(cell) + ".")
@@ -145,11 +145,6 @@ func newCellDrainCommand() *cobra.Command {
 		})
 	})
 	return command
-}
-
-// isDrained also accepts an empty cell without blockers, because a server of 0.1.0 does not set SafeToSwitchOff.
-func isDrained(cell *umbrav1.Cell) bool {
-	return cell.SafeToSwitchOff || cell.JobCount+cell.CopyCount+cell.MoveCount == 0 && len(cell.DrainBlockers) == 0
 }
 
 // waitUntilDrained polls the cell, and reports each change and each new blocker on standard error.
@@ -160,7 +155,7 @@ func waitUntilDrained(command *cobra.Command, cluster *connection, cell *umbrav1
 		if cell.State == umbrav1.CellState_CELL_STATE_READY {
 			return nil, fmt.Errorf("%s was restored to service during the drain", cell.Name)
 		}
-		if isDrained(cell) {
+		if cell.SafeToSwitchOff {
 			return cell, nil
 		}
 		printLine := func(line string) {

@@ -21,7 +21,7 @@ import (
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.
 const developmentTenant = "example"
 
-// tenantCheckTimeout bounds requireTenant if the server has yet to notice that a shard is down, or runs an earlier release.
+// tenantCheckTimeout bounds requireTenant if the server has yet to notice that a shard is down.
 const tenantCheckTimeout = 5 * time.Second
 
 // newClientGroup is newGroup with --config and --json for every subcommand.

@@ -38,7 +38,6 @@ func testDownloads(t *testing.T) {
 		t.Run("damaged "+kind, func(t *testing.T) { d.testDamagedFile(t, format) })
 	}
 	t.Run("damaged stream", d.testDamagedStream)
-	t.Run("server without digests", d.testServerWithoutDigests)
 }
 
 func (d downloadTest) expectContent(t *testing.T, directory string) {
@@ -89,16 +88,10 @@ func (d downloadTest) testDamagedFile(t *testing.T, format string) {
 	d.expectContent(t, directory)
 }
 
-// editedStream passes each piece of an output to editPiece, and drops the request for digests if omitsDigests is true.
+// editedStream passes each piece of an output to editPiece.
 type editedStream struct {
 	grpc.ClientStream
-	editPiece    func(*umbrav1.ReadOutputsResponse) error
-	omitsDigests bool
-}
-
-func (s editedStream) SendMsg(message any) error {
-	message.(*umbrav1.ReadOutputsRequest).IncludeSha256 = !s.omitsDigests
-	return s.ClientStream.SendMsg(message)
+	editPiece func(*umbrav1.ReadOutputsResponse) error
 }
 
 func (s editedStream) RecvMsg(message any) error {
@@ -170,13 +163,4 @@ func (d downloadTest) testDamagedStream(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
-}
-
-func (d downloadTest) testServerWithoutDigests(t *testing.T) {
-	directory := t.TempDir()
-	leaveDamagedPartialFile(t, directory)
-	if err := downloadThrough(t, editedStream{omitsDigests: true, editPiece: func(*umbrav1.ReadOutputsResponse) error { return nil }}, directory); err != nil {
-		t.Error(err)
-	}
-	d.expectContent(t, directory)
 }

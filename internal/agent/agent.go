@@ -167,7 +167,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
-		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), SupportsRecoveryPoints: true, ConfirmsStops: true, ProtocolVersion: ledger.AgentProtocol,
+		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(),
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable),
 	}

@@ -1,17 +1,13 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -155,79 +151,6 @@ func (n inputNetwork) OpenReplica(ctx context.Context, holder *agentpb.InputHold
 		checkpoint.ObjectID(source.ObjectId), getSourceVersion(source), source.ResultTree, getInputPriority())
 }
 
-func (n inputNetwork) OpenRelay(ctx context.Context, source *agentpb.InputSource) inputs.Tree {
-	ctx, cancel := context.WithCancel(ctx)
-	return &relayedInput{ctx: ctx, cancel: cancel, client: n.newClient(), request: proto.CloneOf(cmp.Or(source.Relay, source.OutputRelay)), isArtifact: source.Relay != nil}
-}
-
 func (n inputNetwork) PaceReception(ctx context.Context, byteCount int) error {
 	return n.cell.receiveLimiter.Wait(ctx, getInputPriority(), byteCount)
-}
-
-// relayedInput is the tree of an input that a server reads for this cell.
-type relayedInput struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	client  agentpb.InputServiceClient
-	request *agentpb.ReadInputRequest
-	// isArtifact is false for the outputs of a task.
-	isArtifact bool
-	// stream is the last call, or nil. Unless nextPath is empty, it continues with that file.
-	stream       agentpb.InputService_ReadInputClient
-	cancelStream context.CancelFunc
-	nextPath     string
-}
-
-func (a *relayedInput) Close() { a.cancel() }
-
-func (a *relayedInput) ListFiles() (files []checkpoint.FileInfo, err error) {
-	if a.isArtifact {
-		return []checkpoint.FileInfo{{Path: checkpoint.ArtifactPath}}, nil
-	}
-	err = a.ReadFile("", 0, func(path []byte) error {
-		files = append(files, checkpoint.FileInfo{Path: string(path)})
-		return nil
-	})
-	return files, err
-}
-
-func (a *relayedInput) ListEmptyDirectories() (paths []string, err error) {
-	a.request.ListsEmptyDirectories = true
-	defer func() { a.request.ListsEmptyDirectories = false }()
-	err = a.ReadFile("", 0, func(entry []byte) error {
-		if path, isDirectory := strings.CutSuffix(string(entry), "/"); isDirectory {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	return paths, err
-}
-
-func (a *relayedInput) ReadFile(path string, offset int64, consume func([]byte) error) (err error) {
-	if path == "" || path != a.nextPath || offset != 0 {
-		err = a.openStream(path, offset)
-	}
-	a.nextPath = ""
-	for err == nil {
-		var response *agentpb.ReadInputResponse
-		response, err = a.stream.Recv()
-		if a.nextPath = string(response.GetNextPath()); a.nextPath != "" || errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = consume(response.Data)
-		}
-	}
-	return err
-}
-
-// openStream replaces the stream. A positive offset resumes an earlier fetch, which may have the following files too.
-func (a *relayedInput) openStream(path string, offset int64) (err error) {
-	if a.cancelStream != nil {
-		a.cancelStream()
-	}
-	var ctx context.Context
-	ctx, a.cancelStream = context.WithCancel(a.ctx)
-	a.request.Path, a.request.Offset, a.request.ReadsFollowingFiles = []byte(path), offset, offset == 0
-	a.stream, err = a.client.ReadInput(ctx, a.request)
-	return err
 }

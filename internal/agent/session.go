@@ -180,7 +180,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	extension := s.reconnector.drawTimeoutExtension()
 	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errLeaderTimeout) })
 	defer watchdog.Stop()
-	stream, err := s.agent.openSession(ctx, address, connection)
+	stream, err := s.agent.openSession(ctx, address)
 	if err != nil {
 		return "", errors.Join(context.Cause(ctx), err)
 	}
@@ -235,7 +235,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 // sendRequests runs until the stream fails, which its receiver also observes.
 func (s *session) sendRequests(ctx context.Context, stream messageStream) {
 	request := &agentpb.SessionRequest{
-		Shard: s.shard, RegisteredAt: s.registeredAt.Load(), CachesSpecs: true, JoinsTasks: true, UnreachableAddress: s.reconnector.unreachableLeader,
+		Shard: s.shard, RegisteredAt: s.registeredAt.Load(), UnreachableAddress: s.reconnector.unreachableLeader,
 	}
 	for {
 		s.fillRequest(request)

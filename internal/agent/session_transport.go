@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/framed"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
@@ -37,22 +36,18 @@ func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
 		grpc.WithIdleTimeout(idleTimeout))
 }
 
-// openSession returns a stream that lasts until ctx ends. It uses fallback if the server runs release 0.1.0, which knows only gRPC.
-func (a *agent) openSession(ctx context.Context, address string, fallback *grpc.ClientConn) (messageStream, error) {
+// openSession returns a stream that lasts until ctx ends.
+func (a *agent) openSession(ctx context.Context, address string) (messageStream, error) {
 	tcpConnection, err := a.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	config := a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleServer))
-	config.NextProtos = []string{framed.Protocol, "h2"}
+	config.NextProtos = []string{pki.FramedProtocol, "h2"}
 	connection := tls.Client(tcpConnection, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		tcpConnection.Close()
 		return nil, err
 	}
-	if state := connection.ConnectionState(); state.NegotiatedProtocol == framed.Protocol {
-		return framed.NewClient(ctx, a.Credentials.WatchConnection(framed.Conn{Conn: connection}, state)), nil
-	}
-	tcpConnection.Close()
-	return agentpb.NewAgentServiceClient(fallback).OpenSession(ctx, grpc.MaxCallRecvMsgSize(framed.MaxMessageBytes))
+	return framed.NewClient(ctx, a.Credentials.WatchConnection(framed.Conn{Conn: connection}, connection.ConnectionState())), nil
 }

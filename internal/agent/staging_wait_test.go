@@ -15,15 +15,13 @@ import (
 
 func TestSourceLearnsTheResultOfStagingOnItsTarget(t *testing.T) {
 	for name, test := range map[string]struct {
-		stagingErr       error
-		isEarlierRelease bool
-		expected         core.Status
+		stagingErr error
+		expected   core.Status
 	}{
-		"staged":          {nil, false, core.StatusOK},
-		"disk error":      {syscall.EIO, false, core.StatusFailed},
-		"lost input":      {driver.ErrJobFailed, false, core.StatusLost},
-		"unmeasured job":  {errUnreserved, false, core.StatusOK},
-		"earlier release": {nil, true, core.StatusOK},
+		"staged":         {nil, core.StatusOK},
+		"disk error":     {syscall.EIO, core.StatusFailed},
+		"lost input":     {driver.ErrJobFailed, core.StatusLost},
+		"unmeasured job": {errUnreserved, core.StatusOK},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const taskID = 99
@@ -32,9 +30,7 @@ func TestSourceLearnsTheResultOfStagingOnItsTarget(t *testing.T) {
 				target.workspaces[taskID] = &workspace{taskID: taskID, hasAttemptedStaging: true, stagingErr: test.stagingErr}
 			})
 			config := checkpoint.TransportConfig{Authorize: func(context.Context, checkpoint.Access) (checkpoint.Permit, error) { return checkpoint.Permit{}, nil }}
-			if !test.isEarlierRelease {
-				config.AwaitStaging = target.awaitStaging
-			}
+			config.AwaitStaging = target.awaitStaging
 			source := &cell{transport: checkpoint.NewTransport(checkpoint.TransportConfig{Dial: func(context.Context, checkpoint.Peer) (net.Conn, error) {
 				dialed, accepted := net.Pipe()
 				go func() { _ = checkpoint.NewTransport(config).Accept(t.Context(), "source", accepted) }() // The dialer sees any error.

@@ -11,7 +11,7 @@ import (
 )
 
 // getLogDirectory returns the directory, which need not exist, with the logs of one
-// instance of the task with the given id. A server of 0.1.0 passes epoch 0 for the last.
+// instance of the task with the given id. Epoch 0 selects the last.
 func (c *cell) getLogDirectory(id checkpoint.ObjectID, epoch uint64) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

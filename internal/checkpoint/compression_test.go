@@ -2,8 +2,6 @@ package checkpoint
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -11,10 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
 // generateLog returns size bytes of text without two equal chunks.
@@ -56,39 +51,6 @@ func TestPushAndFetchCompressOnSlowLink(t *testing.T) {
 		t.Errorf("the holder sent %d bytes, expected at most half of the 1.1 MB", sentBytes)
 	}
 	requireRestores(t, fetcher.store, version, source)
-}
-
-// legacyHelloConn removes supports_compression from the first frame that it writes.
-type legacyHelloConn struct {
-	net.Conn
-	hasWritten bool
-}
-
-func (c *legacyHelloConn) Write(frames []byte) (int, error) {
-	if c.hasWritten {
-		return c.Conn.Write(frames)
-	}
-	c.hasWritten = true
-	hello, end := &pb.Hello{}, frameHeaderSize+int(frames[1])
-	decodeErr := proto.Unmarshal(frames[frameHeaderSize:end], hello)
-	hello.SupportsCompression = false
-	_, err := c.Conn.Write(append(require.Value(appendMessageFrame(nil, frameHello, hello)), frames[end:]...))
-	return len(frames), errors.Join(decodeErr, err)
-}
-
-func TestPeerThatAnnouncesNoCompressionGetsNone(t *testing.T) {
-	legacy := startCell(t, "legacy", nil, func(config *TransportConfig) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
-			conn, err := dial(ctx, peer)
-			return &legacyHelloConn{Conn: conn}, err
-		}
-	})
-	origin, last := startCell(t, "origin", nil), startCell(t, "last", nil, withSlowLink)
-	_, version := captureLog(t, origin)
-	if receipt := replicate(t, origin, version, legacy, last)[1]; receipt.Err != nil || receipt.BytesReceived < 1_100_000 {
-		t.Errorf("receipt after the legacy hop = %+v, expected all 1.1 MB", receipt)
-	}
 }
 
 // The model's coders have the rates and ratios that journal/fewer-bytes.md gives for a database.

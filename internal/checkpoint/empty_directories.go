@@ -1,8 +1,6 @@
 package checkpoint
 
 import (
-	"context"
-	"errors"
 	"io/fs"
 	"os"
 	"path"
@@ -13,13 +11,9 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// ErrNoDirectoryList means that the holder runs an earlier release, and that the tree is not from [Transport.OpenTree].
-var ErrNoDirectoryList = errors.New("the holder does not list empty directories")
-
 // ListEmptyDirectories returns the paths of the tree's directories that have no entry.
-// A holder of an earlier release lists none, so they are then read from the manifest that it stores.
 func (r *RemoteTree) ListEmptyDirectories() (paths []string, err error) {
-	reply, err := r.sendQuery(&pb.Query{ListsEmptyDirectories: true}, func(payload []byte) error {
+	_, err = r.sendQuery(&pb.Query{ListsEmptyDirectories: true}, func(payload []byte) error {
 		list := &pb.FileList{}
 		if proto.Unmarshal(payload, list) != nil {
 			return r.stream.newProtocolError("a malformed directory list")
@@ -29,31 +23,7 @@ func (r *RemoteTree) ListEmptyDirectories() (paths []string, err error) {
 		}
 		return nil
 	})
-	if err != nil || reply.ListsEmptyDirectories {
-		return paths, err
-	}
-	if r.fetchManifest == nil {
-		return nil, ErrNoDirectoryList
-	}
-	fetched, err := r.fetchManifest()
-	if fetched == nil {
-		return nil, err
-	}
-	return (&storedTree{manifest: fetched}).listEmptyDirectories()
-}
-
-// fetchManifest begins a fetch, and ends it before the first chunk of a file. The manifest is nil if the version lacks the tree.
-func (t transfer) fetchManifest(ctx context.Context, holder Peer, kind TreeKind) (*manifest, error) {
-	s, err := t.dialStream(ctx, holder, t.newHello(pb.Operation_OPERATION_FETCH))
-	if err != nil {
-		return nil, err
-	}
-	offered, err := (&receiver{transfer: t}).receiveRecord(s)
-	s.finish(nil, err)
-	if err != nil {
-		return nil, err
-	}
-	return offered.manifests[kind], nil
+	return paths, err
 }
 
 // ListEmptyDirectories is [RemoteTree.ListEmptyDirectories].

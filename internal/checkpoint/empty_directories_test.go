@@ -1,9 +1,6 @@
 package checkpoint
 
 import (
-	"bytes"
-	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,20 +9,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
-// earlierReleaseConn clears Query.lists_empty_directories, which a holder of an earlier release ignores.
-type earlierReleaseConn struct{ net.Conn }
-
-func (c earlierReleaseConn) Write(data []byte) (int, error) {
-	return c.Conn.Write(bytes.Replace(data, []byte{4 << 3, 1, 5 << 3, 1}, []byte{4 << 3, 1, 5 << 3, 0}, 1))
-}
-
-func TestEmptyDirectoriesOfAnEarlierHolderComeFromItsManifest(t *testing.T) {
+func TestHolderListsEmptyDirectories(t *testing.T) {
 	holder, reader := startCell(t, "holder", nil), startCell(t, "reader", nil, func(config *TransportConfig) {
-		dial := config.Dial
-		config.Store, config.Dial = nil, func(ctx context.Context, peer Peer) (net.Conn, error) {
-			conn, err := dial(ctx, peer)
-			return earlierReleaseConn{conn}, err
-		}
+		config.Store = nil
 	})
 	source := createSource(t, 100_000)
 	require.NoError(t, os.MkdirAll(filepath.Join(source.directory, "parent", "empty"), 0o755))
@@ -35,9 +21,9 @@ func TestEmptyDirectoriesOfAnEarlierHolderComeFromItsManifest(t *testing.T) {
 	consumerTree := require.Value(reader.OpenResultByDigest(t.Context(), holder.peer, testObject, version, nil, 0))
 	defer consumerTree.Close()
 
-	if paths := require.Value(tree.ListEmptyDirectories()); !slices.Equal(paths, []string{"parent/empty"}) {
-		t.Errorf("paths = %q, expected only parent/empty", paths)
+	for _, tree := range []*RemoteTree{tree, consumerTree} {
+		if paths := require.Value(tree.ListEmptyDirectories()); !slices.Equal(paths, []string{"parent/empty"}) {
+			t.Errorf("paths = %q, expected only parent/empty", paths)
+		}
 	}
-	_, err := consumerTree.ListEmptyDirectories()
-	requireErrorIs(t, err, ErrNoDirectoryList)
 }

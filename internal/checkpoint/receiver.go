@@ -23,9 +23,8 @@ const (
 	maxBatchChunks = 4096
 
 	// One core limits a stream to about 400 MB/s, and to less if it compresses, so a transfer that
-	// is large and may be fast gets parallel streams. A sender of 0.1.0 refuses more than legacyExtraStreamCount.
+	// is large and may be fast gets parallel streams.
 	extraStreamCount          = 7
-	legacyExtraStreamCount    = 3
 	minParallelBytesPerSecond = 250e6
 	// A stream costs a handshake and its buffers, which is as much CPU time as a few megabytes do.
 	minStreamBytes = 16 << 20
@@ -166,11 +165,7 @@ func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error 
 	defer extraStreams.Wait()
 	defer cancel(nil) // also ends the attempts to open a stream
 	if byteCount := sumChunkSizes(chunks); byteCount >= 2*minStreamBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
-		streamCount := legacyExtraStreamCount
-		if main.peerSupportsCompression.Load() {
-			streamCount = extraStreamCount
-		}
-		for range min(streamCount, int(byteCount/minStreamBytes)-1) {
+		for range min(extraStreamCount, int(byteCount/minStreamBytes)-1) {
 			extraStreams.Go(func() {
 				if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
 					pull(extra)
@@ -211,11 +206,6 @@ func (q *chunkQueue) takeBatch(maxBytes int) []chunk {
 // pullChunks requests chunks from queue on s until none is left, and passes each
 // verified batch to store.
 func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue, store storeFunc) error {
-	if s.peerSupportsCompression.Load() {
-		if err := s.writeFrame(frameCompress, nil); err != nil {
-			return err
-		}
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	// One more batch is being read, and one more is waiting to enter.
 	requested := make(chan []chunk, requestWindow-2)

@@ -28,8 +28,6 @@ const (
 // use, and must be closed.
 type RemoteTree struct {
 	stream *stream
-	// fetchManifest is nil if the holder would refuse this reader a fetch.
-	fetchManifest func() (*manifest, error)
 }
 
 // OpenTree connects to one tree of a version on holder. The tree stays
@@ -39,12 +37,7 @@ func (t *Transport) OpenTree(ctx context.Context, holder Peer, id ObjectID, vers
 	if kind == StateTree {
 		operation = pb.Operation_OPERATION_READ_STATE
 	}
-	transfer := t.newTransfer(id, version, priority)
-	tree, err := t.openRemoteTree(ctx, holder, transfer.newHello(operation))
-	if err == nil {
-		tree.fetchManifest = func() (*manifest, error) { return transfer.fetchManifest(ctx, holder, kind) }
-	}
-	return tree, err
+	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(operation))
 }
 
 // OpenLogs connects to the log directory on peer of the instance that writes or
@@ -103,7 +96,6 @@ func (r *RemoteTree) ReadFile(path string, offset int64, consume func(data []byt
 }
 
 func (r *RemoteTree) sendQuery(query *pb.Query, consume func([]byte) error) (*pb.Reply, error) {
-	query.IncludeFrameChecksums = true
 	if err := r.stream.writeMessage(frameQuery, query); err != nil {
 		return nil, err
 	}
@@ -194,12 +186,12 @@ func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
 	}()
 	output := bufio.NewWriterSize(nil, readerFrameBytes)
 	for query := range queries {
-		frames := pacedWriter{t, s, query.IncludeFrameChecksums}
+		frames := pacedWriter{t, s}
 		output.Reset(frames)
 		reply := &pb.Reply{}
 		switch {
 		case query.ListsEmptyDirectories:
-			reply.ListsEmptyDirectories, err = true, writeDirectoryList(frames, tree)
+			err = writeDirectoryList(frames, tree)
 		case len(query.Path) == 0:
 			err = writeFileList(frames, tree)
 		case query.IncludeSha256:
@@ -242,8 +234,7 @@ func writeFileList(output pacedWriter, tree fileTree) error {
 // pacedWriter sends each write, of at most maxFrameBytes, as one data frame.
 type pacedWriter struct {
 	transfer
-	stream            *stream
-	includesChecksums bool
+	stream *stream
 }
 
 func computeFrameChecksum(payload []byte) []byte {
@@ -254,10 +245,8 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 	if err := w.config.SendLimiter.waitWithRank(w.stream.ctx, w.rank, countWireBytes(len(data))); err != nil {
 		return 0, err
 	}
-	if w.includesChecksums {
-		if err := w.stream.writeFrame(frameChecksum, computeFrameChecksum(data)); err != nil {
-			return 0, err
-		}
+	if err := w.stream.writeFrame(frameChecksum, computeFrameChecksum(data)); err != nil {
+		return 0, err
 	}
 	if err := w.stream.writeFrame(frameData, data); err != nil {
 		return 0, err
@@ -272,16 +261,7 @@ const hashProgressInterval = time.Second
 // holder hashes the content before offset without sending it, and consume gets empty slices meanwhile.
 func (r *RemoteTree) ReadFileAndSHA256(path string, offset int64, consume func(data []byte) error) ([]byte, error) {
 	reply, err := r.sendQuery(&pb.Query{Path: []byte(path), Offset: offset, IncludeSha256: true}, consume)
-	if err != nil || len(reply.Sha256) > 0 {
-		return reply.GetSha256(), err
-	}
-	// The holder runs release 0.1.0.
-	hasher := sha256.New()
-	err = r.ReadFile(path, 0, func(data []byte) error {
-		hasher.Write(data)
-		return consume(nil)
-	})
-	return hasher.Sum(nil), err
+	return reply.GetSha256(), err
 }
 
 // readAndHashFile answers a query with include_sha256.

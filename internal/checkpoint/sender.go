@@ -190,8 +190,6 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 			return c.decodeOutcome(payload)
 		case kind == frameRequest && len(payload)%digestSize == 0 && len(requests) < cap(requests):
 			requests <- slices.Clone(payload)
-		case kind == frameCompress:
-			c.peerSupportsCompression.Store(true)
 		case kind == frameAddStream && addStream != nil && addedCount < extraStreamCount:
 			addedCount++
 			addStream(string(payload))
@@ -216,7 +214,7 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 			return nil
 		}
 		compression.recordRequest(time.Now())
-		kind, frame := frameData, scratch.resize(frameHeaderSize)
+		frame := scratch.resize(frameHeaderSize)
 		for digest := range slices.Chunk(digests, digestSize) {
 			var err error
 			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
@@ -227,9 +225,7 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 			}
 		}
 		scratch.data = frame
-		if c.peerSupportsCompression.Load() {
-			kind, frame = compression.encodeFrame(frame, compressed)
-		}
+		kind, frame := compression.encodeFrame(frame, compressed)
 		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(kind, frame) != nil {
 			return nil
 		}

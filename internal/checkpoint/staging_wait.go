@@ -7,14 +7,11 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// AwaitStaging returns the result of peer's TransportConfig.AwaitStaging for object id. A failure
-// without a code counts as success, because that is how an earlier release refuses the operation.
+// AwaitStaging returns the result of peer's TransportConfig.AwaitStaging for object id.
 func (t *Transport) AwaitStaging(ctx context.Context, peer Peer, id ObjectID) error {
 	answered, err := t.openRemoteTree(ctx, peer, t.newTransfer(id, Version{}, 0).newHello(pb.Operation_OPERATION_AWAIT_STAGING))
 	if err == nil {
 		answered.Close()
-	} else if remote, isRemote := errors.AsType[*remoteError](err); isRemote && remote.sentinel == nil {
-		return nil
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,10 +29,10 @@ const (
 	frameUpload                         // uploader: an Upload
 	frameReply                          // cell: a Reply
 	frameHeartbeat                      // either side: empty
-	frameCompress                       // receiver that has accepted a Hello with supports_compression: empty
+	_                                   // unused
 	frameS2Data                         // sender: frameData as an S2 block
 	frameZstdData                       // sender: frameData as a Zstandard frame
-	frameChecksum                       // holder: the CRC-32 of the next frameData, in the answer to a Query with include_frame_checksums
+	frameChecksum                       // holder: the CRC-32 of the next frameData, in the answer to a Query
 )
 
 const (
@@ -61,8 +60,6 @@ type stream struct {
 	keepOpen func() bool
 
 	writeMutex sync.Mutex
-	// peerSupportsCompression is set by the peer's Hello or frameCompress.
-	peerSupportsCompression atomic.Bool
 
 	// Only the reader uses the rest.
 	payload buffer

@@ -149,7 +149,7 @@ func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority)
 func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 	return &pb.Hello{
 		ProtocolVersion: protocolVersion, Operation: operation, Object: uint64(t.id),
-		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority), SupportsCompression: true,
+		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority),
 	}
 }
 
@@ -242,7 +242,6 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 			return err
 		}
 		s.isIdle = false
-		s.peerSupportsCompression.Store(hello.SupportsCompression)
 		go s.sendHeartbeats()
 		err = t.serveStream(s, hello)
 		if s.permit.OnEnded != nil {

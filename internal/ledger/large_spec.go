@@ -50,8 +50,8 @@ func ReplaceSpec(task *ledgerpb.Task, spec *ledgerpb.Spec) *ledgerpb.Task {
 }
 
 // OmitLargeSpecs returns the transaction without the large specs that the state had before it, or nil if it has no large spec.
-// If mayOmitAmended is set, it also replaces a spec that is only amended by a SpecUpdate. It may run on any goroutine.
-func (c *Change) OmitLargeSpecs(mayOmitAmended bool) (reduced *ledgerpb.Transaction) {
+// It also replaces a spec that is only amended by a SpecUpdate. It may run on any goroutine.
+func (c *Change) OmitLargeSpecs() (reduced *ledgerpb.Transaction) {
 	for index, task := range c.Transaction.Tasks {
 		if !IsLargeSpec(task.Spec) {
 			continue
@@ -61,7 +61,7 @@ func (c *Change) OmitLargeSpecs(mayOmitAmended bool) (reduced *ledgerpb.Transact
 			reduced.Tasks = slices.Clone(reduced.Tasks)
 		}
 		if previous := c.Tasks[index].Old.GetSpec(); task.Spec != previous {
-			if !mayOmitAmended || !IsLargeSpec(previous) || task.Spec.Revision == previous.Revision {
+			if !IsLargeSpec(previous) || task.Spec.Revision == previous.Revision {
 				continue
 			}
 			update := &ledgerpb.SpecUpdate{TaskIndex: uint32(index), Amendment: GetAmendment(task.Spec), Original: task.Spec.Original, Revision: task.Spec.Revision}

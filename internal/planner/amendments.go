@@ -182,9 +182,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 		predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	}
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
-	if p.committer.HasVersion3() {
-		task.RequeuedAt = now
-	}
+	task.RequeuedAt = now
 	if refusal := cmp.Or(p.checkLiveTasks(owner), p.amendSpec(now, task, command)); refusal != nil {
 		return refusal
 	}

@@ -87,9 +87,9 @@ func (p *Planner) recordCall(now int64, command *ledgerpb.Command, key callKey, 
 	if len(pages) >= maxPageCount && pages[0].Key > formatPagePrefix(key, now-minCallRetention) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard cannot remember more calls of the last %d minutes", minCallRetention/60_000)
 	}
-	// A Refuse without a refusal only looks for a record. A leader of version 2 would answer a repeated verdict without its task.
+	// A Refuse without a refusal only looks for a record.
 	_, isRefuse := command.Kind.(*ledgerpb.Command_Refuse)
-	isRefusalOnly := command.TaskCall != nil && (isRefuse || getVerdictKey(command) != nil && !p.committer.HasVersion3())
+	isRefusalOnly := command.TaskCall != nil && isRefuse
 	if !isRefusalOnly {
 		p.committer.CallRecord = p.appendCallRecord(now, key, pages, ledgerpb.Refusal_REFUSAL_NONE)
 	}
@@ -144,12 +144,7 @@ func (p *Planner) listCallPages(key callKey) (pages []*ledgerpb.Setting) {
 // appendCallRecord returns the settings that the next transaction must write to record the call.
 func (p *Planner) appendCallRecord(now int64, key callKey, pages []*ledgerpb.Setting, refusal ledgerpb.Refusal) (settings []*ledgerpb.Setting) {
 	records, sequence := p.state.Setting(key.bucket).GetValue(), p.state.Sequence()+1
-	switch {
-	case len(records) < callsPerBucket*callRecordBytes:
-	case !p.committer.HasVersion3():
-		// A leader of version 2 reads no pages.
-		records = records[callRecordBytes:]
-	default:
+	if len(records) >= callsPerBucket*callRecordBytes {
 		firstKeptKey := formatPagePrefix(key, p.state.ComputeRetention(now).GetExpiryTime()-callRetention)
 		for index, page := range pages {
 			if page.Key < firstKeptKey || len(pages)-index >= maxPageCount {

@@ -14,7 +14,7 @@ import (
 // that also evicts jobs with unpacked inputs from the cells of those copies. The result has no cell if there is none.
 func (p *Planner) nominateCopyEviction(s *search) nomination {
 	now, task := s.now, s.task
-	if s.firstHost == nil || ledger.HasAdvanceReservation(task) || !p.committer.HasVersion3() {
+	if s.firstHost == nil || ledger.HasAdvanceReservation(task) {
 		return nomination{}
 	}
 	if _, lacksCopies := p.replicas.CheckCopyStorage(now, task, s.firstHost.Cell, timeline.Grant{Start: now, End: Never}); !lacksCopies {

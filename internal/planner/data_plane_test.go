@@ -28,6 +28,8 @@ type dataPlane struct {
 	silent  map[string]bool
 	// backplaneRate is what publish reports, in bytes per second.
 	backplaneRate int64
+	// hasManualStops leaves it to the test to confirm stops.
+	hasManualStops bool
 }
 
 func newDataPlane(t *testing.T, platformCount, cellsPerPlatform int) *dataPlane {
@@ -65,6 +67,13 @@ func (d *dataPlane) advance(duration int64) {
 				d.Fatal("the planner does not become idle")
 			}
 		}
+		for _, task := range d.state.Tasks() {
+			if task.PendingStop != nil && !d.hasManualStops && !d.silent[task.Cell] {
+				stop := &pb.StopReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}}
+				d.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Stop{Stop: stop}}}}, pb.Refusal_REFUSAL_NONE)
+				break // execute has confirmed the others.
+			}
+		}
 		if errs := d.planner.TakeErrors(); len(errs) > 0 {
 			d.Fatal(errs)
 		}
@@ -89,6 +98,11 @@ func (d *dataPlane) replaceDisks(cells ...string) {
 	for _, cell := range cells {
 		delete(d.silent, cell)
 		d.register(cell, 2, 2)
+	}
+	for _, cell := range slices.Collect(d.state.Cells("")) {
+		if cell.Record.Agent.DiskId == 2 {
+			d.reportRestoreWait(cell)
+		}
 	}
 }
 
@@ -411,10 +425,17 @@ func TestPeriodicTrafficStaysWithinBackplane(t *testing.T) {
 		if index == 0 && task.CheckpointInterval != 5*second {
 			t.Errorf("first job's interval = %d ms, expected the requested one", task.CheckpointInterval)
 		}
-		bytesPerSecond += (20e6 + 2e6*(hour/task.CheckpointInterval-1)) * second / hour
+		copyCount := hour / task.CheckpointInterval
+		if task.Recovery != nil { // It omits a copy at its end.
+			copyCount = (hour - 1) / ledger.GetReplicationInterval(task)
+		}
+		if copyCount > 0 {
+			bytesPerSecond += (20e6 + 2e6*(copyCount-1)) * second / hour
+		}
 	}
-	if bytesPerSecond > 12.5e6*0.9 || bytesPerSecond < 12.5e6/2 {
-		t.Errorf("periodic traffic = %d B/s, expected 50%% to 90%% of 12,500,000", bytesPerSecond)
+	// Jobs that take recovery points may use 95% of a backplane.
+	if bytesPerSecond > 12.5e6*0.95 || bytesPerSecond < 12.5e6/2 {
+		t.Errorf("periodic traffic = %d B/s, expected 50%% to 95%% of 12,500,000", bytesPerSecond)
 	}
 }
 
@@ -607,9 +628,9 @@ func TestJobWhoseFirstCopyIsUnaffordableGetsNoPeriodicCheckpoint(t *testing.T) {
 	for stateBytes, isAffordable := range map[int64]bool{20e9: true, 40e9: false} {
 		id := d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes, spec.CheckpointInterval = stateBytes, minute })
 		task := d.state.Task(id)
-		if (task.CheckpointInterval <= hour/2) != isAffordable || task.Decision.Outcome != umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES {
+		if (ledger.GetReplicationInterval(task) <= hour/2) != isAffordable || task.Decision.Outcome != umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES {
 			t.Errorf("interval for %d bytes = %d ms with %v, expected a listed change, and a checkpoint within the job's hour = %v",
-				stateBytes, task.CheckpointInterval, task.Decision.Outcome, isAffordable)
+				stateBytes, ledger.GetReplicationInterval(task), task.Decision.Outcome, isAffordable)
 		}
 		d.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}}, pb.Refusal_REFUSAL_NONE)
 	}

@@ -185,7 +185,7 @@ func TestOutputsStayUntilTheirConsumersEnd(t *testing.T) {
 	s := newTestShard(t, 2, 2)
 	s.hasManualExits = true
 	for cell := range s.state.Cells("") {
-		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
+		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
 	}
 	s.setPolicy(&pb.Policy{ObjectRetention: 1_000})
 	withInput := func(spec *pb.Spec) { spec.Inputs = []*pb.Input{{Task: "producer", Path: "producer"}} }

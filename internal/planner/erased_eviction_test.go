@@ -10,29 +10,26 @@ import (
 )
 
 func TestScheduledEvictionOutlastsRandomDecisions(t *testing.T) {
-	for _, hasVersion3 := range []bool{true, false} {
-		for seed := range uint64(200) {
-			t.Run(fmt.Sprint("has_version3=", hasVersion3, "/seed=", seed), func(t *testing.T) {
-				random, s := rand.New(rand.NewPCG(seed, 3)), newTestShard(t, 3, 1)
-				s.planner.SetVersion3Check(func() bool { return hasVersion3 })
-				s.submit("job", 400, 10*minute, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"), withMinPower(100+300*random.Int64N(2)))
-				start := s.now + minute
-				s.submit("other/booking", 100, 10*second, minute+11*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
-				var events []int
-				for step := range 5 {
-					event := random.IntN(7)
-					events = append(events, event)
-					s.disturbEvictedJob(event, step)
-					s.advance(random.Int64N(10 * second))
-				}
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random, s := rand.New(rand.NewPCG(seed, 3)), newTestShard(t, 3, 1)
+			s.submit("job", 400, 10*minute, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"), withMinPower(100+300*random.Int64N(2)))
+			start := s.now + minute
+			s.submit("other/booking", 100, 10*second, minute+11*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+			var events []int
+			for step := range 5 {
+				event := random.IntN(7)
+				events = append(events, event)
+				s.disturbEvictedJob(event, step)
+				s.advance(random.Int64N(10 * second))
+			}
 
-				s.advance(start + 500 - s.now)
+			s.advance(start + 500 - s.now)
 
-				if booking := s.tasks["other/booking"]; !ledger.IsStarted(booking) || booking.StartedAt != start {
-					t.Errorf("booking = %v after the events %v, expected it to start at %d", booking, events, start)
-				}
-			})
-		}
+			if booking := s.tasks["other/booking"]; !ledger.IsStarted(booking) || booking.StartedAt != start {
+				t.Errorf("booking = %v after the events %v, expected it to start at %d", booking, events, start)
+			}
+		})
 	}
 }
 

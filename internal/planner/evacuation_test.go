@@ -40,9 +40,8 @@ func TestFailingCellSendsOneCopyAndDrainedCellSendsAll(t *testing.T) {
 		isFailing   bool
 		chainLength int
 	}{
-		"failing":                 {newPointPlane(t), true, 1},
-		"drained":                 {newPointPlane(t), false, 2},
-		"failing, agent of 0.1.0": {newDataPlane(t, 2, 3), true, 2},
+		"failing": {newPointPlane(t), true, 1},
+		"drained": {newPointPlane(t), false, 2},
 	} {
 		d := test.d
 		id := d.submit("p0-c0", withLargeState)

@@ -165,10 +165,8 @@ func hasScheduledEviction(task *ledgerpb.Task) bool {
 
 // addEvictor records in task, a new record, to which task it yields. Unlike the cause of its decision, that outlasts later decisions.
 func (p *Planner) addEvictor(task *ledgerpb.Task, evictorID uint64) {
-	if p.committer.HasVersion3() {
-		isObsolete := func(id uint64) bool { return id == evictorID || p.findWindowStart(id, task.Cell) == 0 }
-		task.EvictorIds = append(slices.DeleteFunc(slices.Clone(task.EvictorIds), isObsolete), evictorID)
-	}
+	isObsolete := func(id uint64) bool { return id == evictorID || p.findWindowStart(id, task.Cell) == 0 }
+	task.EvictorIds = append(slices.DeleteFunc(slices.Clone(task.EvictorIds), isObsolete), evictorID)
 }
 
 // findWindowStart returns the start of the advance reservation of task id, if that occupies the named cell, or 0.

@@ -9,16 +9,6 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// enableStops registers every agent again as one that answers pending stops.
-func (s *testShard) enableStops() *testShard {
-	for cell := range s.state.Cells("") {
-		agent := ledger.CopyMessage(cell.Record.Agent)
-		agent.ConfirmsStops = true
-		s.register(cell.Name, agent)
-	}
-	return s
-}
-
 // newAnswerCommand returns an answer to the task's pending stop.
 func newAnswerCommand(task *pb.Task, hasJobEnded bool) *pb.Command {
 	instance := &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}
@@ -110,4 +100,10 @@ func TestRandomCommandsEndEveryPendingStop(t *testing.T) {
 	if evictionCount < 20 {
 		t.Errorf("answered evictions = %d, expected at least 20", evictionCount)
 	}
+}
+
+// enableStops leaves it to the test to answer pending stops.
+func (s *testShard) enableStops() *testShard {
+	s.hasManualStops = true
+	return s
 }

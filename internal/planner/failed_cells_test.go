@@ -3,7 +3,6 @@ package planner
 import (
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -87,7 +86,7 @@ func TestRetryStopsWaitingForACellThatIsDrained(t *testing.T) {
 
 func TestRetryDoesNotWaitForACellThatIsTooSmall(t *testing.T) {
 	s := newTestShard(t, 2, 1)
-	s.register("p2-c0", &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: cellMemory / 2, ProtocolVersion: ledger.AgentProtocol})
+	s.register("p2-c0", &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: cellMemory / 2})
 	s.publish("p2-c0", 2000)
 	s.submit("job", 400, hour, 24*hour, withThreeAttempts, withMemory(cellMemory))
 	s.failTwice("job")

@@ -77,10 +77,8 @@ type cellEntry struct {
 	name          string
 	validUntil    int64
 	isSchedulable bool
-	// canHostAll is set if ledger.CanHost holds for every task.
-	canHostAll bool
-	isCordoned bool
-	positions  [levelCount]position
+	isCordoned    bool
+	positions     [levelCount]position
 	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.
 	nextVisitAt int64
 	isRemoved   bool
@@ -159,7 +157,6 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	entry.nextFillAt = 0
 	entry.isCordoned = record.Cordoned
 	entry.isSchedulable = ledger.IsSchedulable(record)
-	entry.canHostAll = !record.Cordoned && record.Agent.GetProtocolVersion() >= ledger.AgentProtocol
 	entry.validUntil = getValidity(record)
 	entry.heatLimit, entry.transferHeat = record.Telemetry.GetHeatLimit(), record.Telemetry.GetTransferHeat()
 	entry.nextLimitAt = 0

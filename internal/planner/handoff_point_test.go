@@ -84,17 +84,6 @@ func TestHandoffPointIsAcknowledgedOnceItHasItsCopies(t *testing.T) {
 	}
 }
 
-func TestHandoffPointStaysUnacknowledgedWhileServerWouldRefuseThat(t *testing.T) {
-	d, id, _ := handOffFromDegradedCell(t, withLargeState)
-	d.planner.SetVersion3Check(func() bool { return false })
-
-	d.completePointFetches(id)
-
-	if task := d.state.Task(id); task.Checkpoint != nil {
-		t.Errorf("checkpoint = %v, expected none", task.Checkpoint)
-	}
-}
-
 func TestDegradedCellKeepsLogsOfTaskCancelledBeforeItsHandoffIsAcknowledged(t *testing.T) {
 	d, id, _ := handOffFromDegradedCell(t, withLargeState, withoutTarget)
 	task := d.state.Task(id)

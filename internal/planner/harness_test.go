@@ -39,6 +39,8 @@ type testShard struct {
 	publicationCount uint64
 	// hasManualExits leaves it to the test to report exits.
 	hasManualExits bool
+	// hasManualStops leaves it to the test to confirm stops.
+	hasManualStops bool
 	// silentCells send no heartbeats and report no exits.
 	silentCells map[string]bool
 }
@@ -49,7 +51,7 @@ func newTestShard(t testing.TB, platformCount, cellsPerPlatform int) *testShard 
 	s.planner.BecomeLeader(s.now)
 	for index := range platformCount * cellsPerPlatform {
 		name := fmt.Sprintf("p%d-c%d", index/cellsPerPlatform, index%cellsPerPlatform)
-		s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
+		s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
 		s.publish(name, 2000)
 	}
 	return s
@@ -80,10 +82,19 @@ func (s *testShard) collectChanges() {
 	if errs := s.planner.TakeErrors(); len(errs) > 0 {
 		s.Fatalf("ledger refused transactions: %v", errs)
 	}
+	var stoppingIDs []uint64
 	for _, change := range s.planner.TakeChanges() {
 		s.changes = append(s.changes, change)
 		for _, task := range change.Transaction.Tasks {
 			s.tasks[task.RequestId] = task
+			if task.PendingStop != nil && !s.hasManualStops && !s.silentCells[task.Cell] {
+				stoppingIDs = append(stoppingIDs, task.Id)
+			}
+		}
+	}
+	for _, id := range stoppingIDs {
+		if task := s.state.Task(id); task.GetPendingStop() != nil {
+			s.tryCommand(newAnswerCommand(task, false))
 		}
 	}
 }

@@ -74,12 +74,10 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 			continue
 		}
 		telemetry := withDefaultRatings(publication, record.Telemetry)
-		if p.committer.HasVersion3() {
-			telemetry = addExtraSafety(telemetry, record.Telemetry)
-			telemetry = addLowestPastStep(now, telemetry, publication.Forecast)
-			telemetry = addTenures(now, telemetry, record.Telemetry)
-			telemetry = addContradictedForecast(now, telemetry, publication.Forecast, record)
-		}
+		telemetry = addExtraSafety(telemetry, record.Telemetry)
+		telemetry = addLowestPastStep(now, telemetry, publication.Forecast)
+		telemetry = addTenures(now, telemetry, record.Telemetry)
+		telemetry = addContradictedForecast(now, telemetry, publication.Forecast, record)
 		record.Telemetry = advanceObservation(now, telemetry, publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
 		if isRetired {

@@ -22,7 +22,7 @@ func (p *Planner) repeatLostPublication(now int64, current, previous *ledgerpb.C
 		TransferHeat: lost.TransferHeat, Degraded: lost.Degraded, InEclipse: lost.InEclipse,
 	}
 	// An expired publication takes over no cell, so with a name it would be refused after a lost handover.
-	if p.replicas.IsUpgraded() && lost.ValidUntil > now {
+	if lost.ValidUntil > now {
 		telemetry.Publisher = lost.Publisher
 	}
 	publication := &ledgerpb.Publication{Cell: current.Name, Platform: current.Platform, Telemetry: telemetry, Forecast: previous.Limits}
@@ -30,15 +30,10 @@ func (p *Planner) repeatLostPublication(now int64, current, previous *ledgerpb.C
 }
 
 // recordNotices records the notices of the lost part of the history, and repeats the updates that cannot end a task.
-// It returns true if it has omitted an update, because not every server is upgraded.
-func (p *Planner) recordNotices(now int64, notices []*ledgerpb.TaskNotice) (awaitsUpgrade bool, err error) {
+func (p *Planner) recordNotices(now int64, notices []*ledgerpb.TaskNotice) error {
 	for _, notice := range notices {
 		old := p.state.Task(notice.TaskId)
 		if !p.replicas.IsLostSequence(notice.Sequence) || old == nil && p.replicas.IsLostSequence(notice.TaskId) {
-			continue
-		}
-		if notice.Amendment != nil && !p.replicas.IsUpgraded() {
-			awaitsUpgrade = true
 			continue
 		}
 		transaction := p.committer.NewTransaction(now)
@@ -46,15 +41,15 @@ func (p *Planner) recordNotices(now int64, notices []*ledgerpb.TaskNotice) (awai
 			continue
 		}
 		if err := p.committer.Commit(transaction); err != nil {
-			return false, err
+			return err
 		}
 		if old != nil {
 			if err := p.RepeatLostUpdates(now, old, replication.LostChanges{Amendment: p.findLostExtension(old)}); err != nil {
-				return false, err
+				return err
 			}
 		}
 	}
-	return awaitsUpgrade, nil
+	return nil
 }
 
 // AwaitsNotices reports whether a cell without an inventory may have a notice of task.

@@ -198,26 +198,6 @@ func TestRestoreWaitsForAsManyCellsAsTheAgentsRemember(t *testing.T) {
 	s.execute(newFinishCommand(false))
 }
 
-func TestForcedFinishWaitsForTheInventoryOfALostRequeue(t *testing.T) {
-	s, producer, _ := newRestoredPipeline(t)
-	result := newStoredResult(producer, producer.Epoch+1, 9, 2, &pb.StoredExit{})
-	s.register(restoredCells[0], s.state.Cell(restoredCells[0]).Record.Agent)
-	isUpgraded := false
-	s.planner.SetUpgradeCheck(func() bool { return isUpgraded })
-	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
-	inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{result}, IsLast: true}
-	s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: restoredCells[0], Kind: &pb.Report_Inventory{Inventory: inventory}}}})
-
-	for _, isUpgraded = range []bool{false, true} {
-		s.expectRefusal(newFinishCommand(true), pb.Refusal_REFUSAL_WRONG_STATE, "every server runs this release")
-	}
-
-	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
-	s.sendInventory(restoredCells[0], inventory)
-	s.execute(newFinishCommand(true))
-	s.expectStatus("producer", pb.Status_STATUS_SUCCEEDED)
-}
-
 func TestFinishedTaskOfTheBackupExpiresOnlyAfterTheReconciliation(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
 	task := s.submit("job", 100, minute, 10*hour, asProgram)

@@ -19,7 +19,7 @@ func (p *Planner) markLostOverruns(transaction *ledgerpb.Transaction) {
 		if task.Status != ledgerpb.Status_STATUS_PENDING || task.StartedAt == 0 || !task.Spec.GetMayOverrun() || ledger.IsOverrunning(task) {
 			continue
 		}
-		if old := p.state.Task(task.Id); ledger.IsStarted(old) && ledger.IsOverrunning(old) && p.committer.HasVersion3() &&
+		if old := p.state.Task(task.Id); ledger.IsStarted(old) && ledger.IsOverrunning(old) &&
 			task.FailedAttempts == old.FailedAttempts && proto.Equal(task.Restart, old.Restart) {
 			task.HasLostOverrun = true
 		}

@@ -85,19 +85,6 @@ func TestFailedAttemptInAnOverrunIsNoLostOverrun(t *testing.T) {
 	expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, false)
 }
 
-func TestOverrunsDoNotCycleForQuotaBeforeVersion3(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.planner.SetVersion3Check(func() bool { return false })
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
-	s.submitMany("job", 2, 1000, second, 2*minute, mayOverrun, withoutSuspension)
-
-	s.advanceOverruns(12*second, 2*minute)
-
-	s.expectStatus("job0", pb.Status_STATUS_SUCCEEDED)
-	s.expectStatus("job1", pb.Status_STATUS_SUCCEEDED)
-	expectEqual(t, "has_lost_overrun", s.tasks["job0"].HasLostOverrun, false)
-}
-
 // loseOverrun makes "job" lose its overrun on p0 to "batch", which then overruns there. Neither may be suspended.
 func (s *testShard) loseOverrun() {
 	s.Helper()

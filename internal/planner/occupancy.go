@@ -26,7 +26,7 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	if !ledger.NeedsObject(task.Spec) {
 		return footprint
 	}
-	if !p.state.CanShareStorage(task, cell.name) {
+	if !ledger.CanShareStorage(task) {
 		footprint.Storage = ledger.GetUnpackedStorage(task, cell.name)
 	}
 	object := p.state.Object(task.Id)

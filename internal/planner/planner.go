@@ -63,8 +63,6 @@ type Planner struct {
 	postponedUntil int64
 	// finishedTasks is the argument of the ExecuteWithFinished in progress.
 	finishedTasks map[string]*ledgerpb.Task
-	// hasDeferredRequeue is set by RepeatLostRequeue, and cleared by the inventory that follows.
-	hasDeferredRequeue bool
 
 	submissions arena.Arena[submissionBlock]
 	exits       arena.Arena[exitBlock]
@@ -306,7 +304,7 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 	case *ledgerpb.Report_ReplicaFailure:
 		return p.recordReplicaFailure(now, report.Cell, kind.ReplicaFailure)
 	}
-	return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "the shard's leader does not know this command; upgrade every server")
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "the shard's leader does not know this command")
 }
 
 // Tick does a bounded amount of the work that is due by now. If more remains,
@@ -387,9 +385,3 @@ type (
 		exitCode int32
 	}
 )
-
-// SetUpgradeCheck sets the function that reports whether every server knows the records that followed release 0.1.0. By default they all do.
-func (p *Planner) SetUpgradeCheck(isUpgraded func() bool) { p.replicas.IsUpgraded = isUpgraded }
-
-// SetVersion3Check sets commit.Committer.HasVersion3.
-func (p *Planner) SetVersion3Check(hasVersion3 func() bool) { p.committer.HasVersion3 = hasVersion3 }

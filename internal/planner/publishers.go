@@ -28,7 +28,7 @@ const maxFormerPublishers = 8
 // any valid publication takes over, so no wrong incarnation keeps the right publisher out.
 func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledgerpb.Publication) (*ledgerpb.Publication, *ledgerpb.Result) {
 	next, holder := publication.Telemetry, current.GetPublisher()
-	// A server names no publisher until it knows that the cluster is upgraded.
+	// A publication that a restore repeats may name no publisher.
 	publisher, handoverCount := cmp.Or(next.Publisher, holder), current.GetHandoverCount()
 	isOther := holder != "" && holder != publisher
 	isOlder := cmp.Or(cmp.Compare(next.PublisherIncarnation, current.GetPublisherIncarnation()), cmp.Compare(next.Sequence, current.GetSequence())) <= 0

@@ -130,8 +130,7 @@ func (p *Planner) getHeldLimits(owner *tenant) quota {
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
 // of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
 func (p *Planner) mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
-	mayLackMark := !p.committer.HasVersion3() && task.Spec.MayOverrun && task.Spec.ForbidSuspension && task.StartedAt != 0 && !mayOvertakeQuotaWaiters(task)
-	if mayLackMark || getQuotaPriority(task) == overrunPriority || task.HasLostOverrun && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+	if getQuotaPriority(task) == overrunPriority || task.HasLostOverrun && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
 		return false
 	}
 	return lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)

@@ -85,7 +85,7 @@ func TestRestoreKeepsTheCheckpointBehindAVersionWithOneCopy(t *testing.T) {
 		}
 		expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).Content.Sequence, 2-addedOutputCount)
 
-		s.register(restoredCells[0], &pb.Agent{DiskId: 2, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
+		s.register(restoredCells[0], &pb.Agent{DiskId: 2, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
 		s.execute(newFinishCommand(false))
 		s.advance(10 * second)
 
@@ -329,20 +329,4 @@ func TestRestoredStageWithACheckpointDoesNotDependOnItsProducerAgain(t *testing.
 	s.advance(10 * second)
 
 	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
-}
-
-func TestRestoredOutcomeWaitsForVersion3(t *testing.T) {
-	for _, isForced := range []bool{false, true} {
-		s, task := newRestoredShard(t, 1)
-		s.planner.SetVersion3Check(func() bool { return false })
-		s.sendInventories(newStoredResult(task, 1, 1, 0, &pb.StoredExit{}))
-		s.expectRefusal(newFinishCommand(isForced), pb.Refusal_REFUSAL_WRONG_STATE, "every server runs this release")
-		s.expectRefusal(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey("job")}}, pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
-		s.expectRefusal(newCancelTasksCommand(1, &pb.Cancellation{Tenant: task.Tenant, RequestIdPrefix: "job"}), pb.Refusal_REFUSAL_EXHAUSTED, "gets its outcome")
-
-		s.planner.SetVersion3Check(func() bool { return true })
-		s.execute(newFinishCommand(isForced))
-
-		s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
-	}
 }

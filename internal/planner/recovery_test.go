@@ -9,7 +9,7 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// newPointPlane returns a data plane of 2 platforms of 3 cells, whose agents know recovery points.
+// newPointPlane returns a data plane of 2 platforms of 3 cells.
 func newPointPlane(t *testing.T) *dataPlane {
 	d := newDataPlane(t, 2, 3)
 	for _, cell := range slices.Collect(d.state.Cells("")) {
@@ -25,7 +25,7 @@ func (d *dataPlane) registerWithPoints(cell string, diskID, bootID uint64) {
 func (d *dataPlane) registerWithStorage(cell string, diskID, bootID uint64, storageBytes int64) {
 	delete(d.silent, cell)
 	d.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
-		Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: diskID, BootId: bootID, StorageBytes: storageBytes, SupportsRecoveryPoints: true},
+		Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: diskID, BootId: bootID, StorageBytes: storageBytes},
 	}}}, pb.Refusal_REFUSAL_NONE)
 }
 
@@ -78,18 +78,15 @@ func TestLevelFollowsBandwidthAndFailureRates(t *testing.T) {
 	const year = 365 * 24 * hour
 	for name, test := range map[string]struct {
 		stateBytes, platformMTBF int64
-		isUpgraded               bool
 		expected                 string
 	}{
-		"a small state is acknowledged":                    {20e6, 0, true, "acknowledged"},
-		"a large one gets a partner on its platform":       {50e9, 100 * year, true, "near partner"},
-		"or on another one, if platforms fail as often":    {50e9, year, true, "remote partner"},
-		"one that the link cannot carry stays on its disk": {400e9, 0, true, "local"},
-		"no points before every server is upgraded":        {400e9, 0, false, "acknowledged"},
+		"a small state is acknowledged":                    {20e6, 0, "acknowledged"},
+		"a large one gets a partner on its platform":       {50e9, 100 * year, "near partner"},
+		"or on another one, if platforms fail as often":    {50e9, year, "remote partner"},
+		"one that the link cannot carry stays on its disk": {400e9, 0, "local"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newPointPlane(t)
-			d.planner.SetUpgradeCheck(func() bool { return test.isUpgraded })
 			d.execute(&pb.Command{Kind: &pb.Command_SetPolicy{SetPolicy: &pb.Policy{PlatformLossMtbf: test.platformMTBF}}}, pb.Refusal_REFUSAL_NONE)
 
 			id := d.submit("p0-c0", withLargeState, func(spec *pb.Spec) { spec.StateBytes = test.stateBytes })
@@ -135,11 +132,6 @@ func TestJobResumesFromNewestSurvivingPoint(t *testing.T) {
 			d.advance(4 * second)
 			d.registerWithPoints("p0-c0", 2, 2)
 		}, 1},
-		"agent of release 0.1.0": {func(d *dataPlane, _ string) {
-			d.silent["p0-c0"] = true
-			d.advance(4 * second)
-			d.register("p0-c0", 1, 2)
-		}, 0},
 		"partner dies before the restore": {func(d *dataPlane, partner string) {
 			d.silent["p0-c0"] = true
 			d.advance(4 * second)

@@ -3,7 +3,6 @@ package planner
 import (
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -11,7 +10,7 @@ func TestRequeueIsRefusedIfTheProducerIsAnotherTask(t *testing.T) {
 	s := newTestShard(t, 2, 2)
 	s.hasManualExits = true
 	for cell := range s.state.Cells("") {
-		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
+		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
 	}
 	runTask := func(requestID string, exitCode int32, inputs ...*pb.Input) {
 		spec := s.newSpec(100, minute, hour, asProgramWithState(1_000), dependingOn())

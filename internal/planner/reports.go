@@ -58,7 +58,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 // recordJobEnd protects an instance whose job has ended until it has replicated its result.
 func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
-	if refusal != nil || old.HasJobEnded || !p.committer.HasVersion3() {
+	if refusal != nil || old.HasJobEnded {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
 	task := lifecycle.CopyTask(old)

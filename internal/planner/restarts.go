@@ -38,9 +38,6 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 	count, suspectedCount, slack := task.Restart.GetCount(), task.Restart.GetSuspectedCount(), computeRestartSlack(now, task)
 	switch {
 	case !report.Interrupted:
-		if !p.committer.HasVersion3() {
-			suspectedCount = count
-		}
 		// A task that could not run again fails with this instance's exit code and logs.
 		if report.SuspectedCellFault == "" || suspectedCount >= maxSuspectedRestarts || slack <= 0 {
 			return false
@@ -55,7 +52,7 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 	}
 	notBefore := now + max(0, min(firstRestartDelay<<count, maxRestartDelay, slack/4))
 	failedCells := task.Restart.GetFailedCells()
-	if count > 0 && p.committer.HasVersion3() { // Or else two faulty cells that hold the checkpoint would get every restart.
+	if count > 0 { // Or else two faulty cells that hold the checkpoint would get every restart.
 		failedCells = appendFailedCell(appendFailedCell(failedCells, task.Restart.Cell), task.Cell)
 		failedCells = failedCells[p.findFirstAvoidedCell(task, failedCells):]
 	}
@@ -63,9 +60,7 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 		Count: count + 1, NotBefore: notBefore, Cell: task.Cell, AvoidUntil: notBefore + max(0, min(avoidanceDuration, slack/4)),
 		FailedCells: failedCells,
 	}
-	if p.committer.HasVersion3() {
-		task.Restart.SuspectedCount = suspectedCount
-	}
+	task.Restart.SuspectedCount = suspectedCount
 	return true
 }
 
@@ -92,9 +87,7 @@ func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 		Count: previous.GetCount(), SuspectedCount: previous.GetSuspectedCount(), NotBefore: previous.GetNotBefore(),
 		Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
 	}
-	if p.committer.HasVersion3() {
-		task.Restart.FailedCells = failedCells[firstIndex:]
-	}
+	task.Restart.FailedCells = failedCells[firstIndex:]
 }
 
 // findFirstAvoidedCell returns the index of the longest suffix of failedCells that leaves the task an eligible cell of sufficient rating.

@@ -16,10 +16,8 @@ import (
 
 // reconcileInventory takes what a cell knows of the lost part of the history: its telemetry, its notices and its stored versions.
 func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
-	hasDeferredRequeue := p.hasDeferredRequeue
-	p.hasDeferredRequeue = false
 	cell := p.fleet.cells.Get(cellName)
-	if cell == nil || !p.state.IsReconciling() || p.replicas.HasProvisionalInventory(cell.Record) {
+	if cell == nil || !p.state.IsReconciling() {
 		return &ledgerpb.Result{}
 	}
 	p.repeatLostPublication(now, cell.Record, inventory.PreviousRecord)
@@ -33,12 +31,8 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 			}
 		}
 	}
-	hasDeferredUpdate, err := p.recordNotices(now, inventory.Notices)
-	if err != nil {
+	if err := p.recordNotices(now, inventory.Notices); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-	}
-	if hasDeferredRequeue || hasDeferredUpdate {
-		return p.replicas.DeferInventory(now, cellName, inventory)
 	}
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
@@ -86,18 +80,13 @@ func (p *Planner) ListPossibleRequeues(inventory *ledgerpb.InventoryReport) []*l
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
 // of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
 // version may also be the TaskNotice.Requeue of a lost transaction.
-// findFinished returns the final record of another task of its tenant, or nil. Until every server
-// is upgraded, it instead makes the planner refuse the next inventory, which is the one that lists version.
+// findFinished returns the final record of another task of its tenant, or nil.
 func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion, findFinished func(requestID string) *ledgerpb.Task) {
 	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) &&
 		(version.Checkpoint.GetContent().GetEpoch() > finished.Epoch || version.Checkpoint == nil && p.replicas.HasCountersOfBackup(finished)) &&
 		p.state.FindTask(finished.Tenant, finished.RequestId) == nil {
 		if p.replicas.IsLostSequence(version.LastBlockerId) && !p.state.HasTask(version.LastBlockerId) {
 			return // The task was waiting for one that the ledger lacks.
-		}
-		if !p.replicas.IsUpgraded() {
-			p.hasDeferredRequeue = true
-			return
 		}
 		repetition := &requeueRepetition{hasRun: version.Checkpoint != nil, needsInputs: version.Exit == nil}
 		findDependency := findFinished

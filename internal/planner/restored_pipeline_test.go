@@ -82,21 +82,3 @@ func TestStageWithALostRequeueDoesNotReadItsExpiredProducer(t *testing.T) {
 		}
 	}
 }
-
-func TestInventoryWithALostRequeueIsRepeatedAfterTheUpgrade(t *testing.T) {
-	s, producer, _ := newRestoredPipeline(t)
-	result := newStoredResult(producer, producer.Epoch+1, 9, 2, &pb.StoredExit{})
-	inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{result}, IsLast: true}
-	s.planner.SetUpgradeCheck(func() bool { return false })
-
-	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
-	answer := s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: restoredCells[0], Kind: &pb.Report_Inventory{Inventory: inventory}}}})
-
-	expectEqual(t, "refusal", answer.Refusal, pb.Refusal_REFUSAL_WRONG_STATE)
-	expectEqual(t, "reconciliation", s.state.Cell(restoredCells[0]).Record.Reconciliation, pb.Reconciliation_RECONCILIATION_INVENTORY_DUE)
-
-	s.planner.SetUpgradeCheck(func() bool { return true })
-	s.planner.RepeatLostRequeue(s.now, producer, result, nil)
-	s.sendInventories(result)
-	s.expectStatus("producer", pb.Status_STATUS_SUCCEEDED)
-}

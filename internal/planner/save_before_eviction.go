@@ -46,7 +46,7 @@ func (c *cellPlan) fitAfterSaves(task *ledgerpb.Task, fixed *timeline.Timeline, 
 		return c.fitIncoming(task, fixed, &demand)
 	}
 	if slotCount := c.cell.GetVacancy().Slots; slotCount <= 0 {
-		if c.mayAwaitSlot = c.planner.committer.HasVersion3() && slotCount+ledger.MaxSlotWaiters > 0; !c.mayAwaitSlot {
+		if c.mayAwaitSlot = slotCount+ledger.MaxSlotWaiters > 0; !c.mayAwaitSlot {
 			return true
 		}
 		if !refitFrom(demand.Start) {

@@ -21,7 +21,7 @@ const maxReportDelay = 3_000
 // requestStop begins, in task, a new record, a stop that evicts and fences the instance.
 // It returns false, and changes nothing, if the caller must decide at once.
 func (p *Planner) requestStop(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
-	if !ledger.IsStarted(task) || task.Spec.Exec == nil || task.HasJobEnded || !p.committer.HasVersion3() || !p.state.Cell(task.Cell).Record.Agent.GetConfirmsStops() {
+	if !ledger.IsStarted(task) || task.Spec.Exec == nil || task.HasJobEnded {
 		return false
 	}
 	if !ledger.IsAccepting(task.Decision.Outcome) && now >= task.Spec.Deadline-lifecycle.RejectionMargin {

@@ -10,14 +10,10 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// newConfirmingDataPlane returns a data plane of two platforms whose agents answer pending stops.
+// newConfirmingDataPlane returns a data plane of two platforms, on which the test answers pending stops.
 func newConfirmingDataPlane(t *testing.T) *dataPlane {
 	d := newDataPlane(t, 2, 2)
-	for _, cell := range []string{"p0-c0", "p0-c1", "p1-c0", "p1-c1"} {
-		d.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
-			Cell: cell, Platform: cell[:2], Agent: &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, ConfirmsStops: true},
-		}}}, pb.Refusal_REFUSAL_NONE)
-	}
+	d.hasManualStops = true
 	return d
 }
 

@@ -21,9 +21,6 @@ func (p *Planner) reserveUnpackedBytes(now int64, cellName string, report *ledge
 	if refusal != nil || report.UnpackedBytes <= old.Spec.UnpackedBytes {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
-	if !p.committer.HasVersion3() {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "unpacked_bytes needs version 3 of the directory")
-	}
 	task := lifecycle.CopyTask(old)
 	ledger.SetUnpackedBytes(task, min(report.UnpackedBytes, maxUnpackedBytes))
 	transaction, cell := p.committer.NewTransaction(now, task), p.state.Cell(cellName)

@@ -50,7 +50,7 @@ func TestTaskThatReleasedItsReplicasWaitsForTheStorageOfItsCopies(t *testing.T) 
 	s.expectStatus("job", pb.Status_STATUS_PENDING)
 	for cell := range s.state.Cells("") {
 		if cell.Name != task.Cell {
-			s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: cellStorage * 3 / 8, ProtocolVersion: ledger.AgentProtocol})
+			s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: cellStorage * 3 / 8})
 		}
 	}
 

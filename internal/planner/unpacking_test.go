@@ -93,7 +93,7 @@ func TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs(t *testing.T) {
 	resizeOtherCells := func(storageBytes int64) {
 		for index := range 4 {
 			if name := fmt.Sprintf("p%d-c0", index); name != task.Cell {
-				s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: storageBytes, ProtocolVersion: ledger.AgentProtocol})
+				s.register(name, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: storageBytes})
 			}
 		}
 	}
@@ -110,12 +110,6 @@ func TestDrainMovesAJobOnlyToACellThatCanUnpackItsInputs(t *testing.T) {
 	}
 }
 
-func TestUnpackedBytesNeedVersion3(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.planner.SetVersion3Check(func() bool { return false })
-	s.expectRefusal(newUnpackingCommand(s.submit("job", 10, minute, hour, asProgramWithState(1000)), 1), pb.Refusal_REFUSAL_UNKNOWN_COMMAND, "version 3")
-}
-
 func TestSizeFromAnUploadUsesTheReservationOfItsArchive(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	task := s.submit("job", 10, minute, hour, asProgramWithState(1000), func(spec *pb.Spec) {
@@ -128,18 +122,16 @@ func TestDrainMovesAJobToACellWithTheSameStorage(t *testing.T) {
 	const unitBytes = 1000
 	for name, test := range map[string]struct {
 		storageUnits                   int64
-		isEarlierRelease               bool
 		expectsMove, expectsSharedMove bool
 	}{
-		"storage of a start":                  {17, false, true, true},
-		"storage to unpack and receive":       {20, false, true, false},
-		"earlier release, storage of a start": {17, true, false, false},
+		"storage of a start":            {17, true, true},
+		"storage to unpack and receive": {20, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 3, 1)
 			for index := range 3 {
 				s.register(fmt.Sprintf("p%d-c0", index), &pb.Agent{
-					DiskId: 1, BootId: 1, StorageBytes: test.storageUnits * unitBytes, ProtocolVersion: ledger.AgentProtocol, ConfirmsStops: !test.isEarlierRelease,
+					DiskId: 1, BootId: 1, StorageBytes: test.storageUnits * unitBytes,
 				})
 			}
 			task := s.submit("job", 10, 10*minute, hour, asProgramWithState(5*unitBytes), func(spec *pb.Spec) {

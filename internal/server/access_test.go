@@ -83,6 +83,7 @@ func (c *testCluster) newCaller(role string) testCaller {
 
 func newHTTPClient(t *testing.T, config *tls.Config, offersHTTP1, offersHTTP2 bool) *http.Client {
 	transport := &http.Transport{TLSClientConfig: config.Clone(), Protocols: &http.Protocols{}}
+	transport.TLSClientConfig.NextProtos, transport.TLSClientConfig.VerifyConnection = nil, nil // HTTP has no node protocol.
 	transport.Protocols.SetHTTP1(offersHTTP1)
 	transport.Protocols.SetHTTP2(offersHTTP2)
 	t.Cleanup(transport.CloseIdleConnections)

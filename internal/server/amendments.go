@@ -45,9 +45,6 @@ func (s *taskService) amendTask(ctx context.Context, request amendRequest, amend
 	if command.GetUpdate() != nil && proto.Size(amend.Changes) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "changes needs a deadline, a priority or a max_duration")
 	}
-	if !s.isUpgraded() {
-		return nil, newUpgradeError("a change to a task")
-	}
 	call := &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: deriveCallID(ctx, describeTask(amend.Key))}
 	readTask := func() (*shardpb.QueryResult, error) {
 		result, _, err := s.submissions.QueryTaskForCall(ctx, amend.Key, call)

@@ -102,9 +102,6 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	if err != nil {
 		return nil, err
 	}
-	if request.IsDirectory && !s.isUpgraded() {
-		return nil, newUpgradeError("a directory artifact")
-	}
 	var checker convert.Checker
 	checker.CheckRange("size_bytes", request.SizeBytes, checkpoint.MaxTreeBytes)
 	digest, err := hex.DecodeString(request.Sha256)

@@ -88,19 +88,15 @@ func (s *directoryCache) cancelDuringOutage(ctx context.Context, command *ledger
 		return err
 	})
 	// An earlier attempt has left an intent, or has completed. In that case a shard without a record was added since.
-	if slices.Contains(hasExecuted, true) && current.HasVersion3() {
+	if slices.Contains(hasExecuted, true) {
 		return
 	}
 	_ = shardclient.ForEachShard(current.ShardCount, func(shard uint32) (err error) {
 		if !isAvailable[shard] {
 			return nil
 		}
-		shardCommand := command
-		if current.HasVersion3() {
-			shardCommand, err = omitAudit(command), s.putCancellationIntent(ctx, shard, command)
-		}
-		if err == nil {
-			_, err = s.shards.Execute(ctx, shard, shardCommand)
+		if err = s.putCancellationIntent(ctx, shard, command); err == nil {
+			_, err = s.shards.Execute(ctx, shard, omitAudit(command))
 		}
 		return err
 	})

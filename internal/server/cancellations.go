@@ -30,9 +30,6 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 	if err != nil {
 		return nil, err
 	}
-	if !s.isUpgraded() {
-		return nil, newUpgradeError("CancelTasks")
-	}
 	callID := deriveCallID(ctx, tenant)
 	command := &ledgerpb.Command{
 		Audit:    origin.newAuditRecord(describeCancellation(cancellation)),
@@ -55,7 +52,7 @@ func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTa
 		return nil, err
 	}
 	key := ledger.MakeCancellationKey(tenant, callID)
-	needsIntent := !isComplete && current.ShardCount > 1 && current.HasVersion3()
+	needsIntent := !isComplete && current.ShardCount > 1
 	if needsIntent {
 		if err := s.putCancellationIntent(ctx, 0, command); err != nil {
 			return nil, err

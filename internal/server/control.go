@@ -31,7 +31,7 @@ type controlService struct {
 
 func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatusRequest) (*serverpb.GetStatusResponse, error) {
 	current := s.loadView()
-	response := &serverpb.GetStatusResponse{MaxFormatVersion: directory.FormatVersion, Loads: s.loadMonitor.ListLoads(), Server: &umbrav1.ServerStatus{
+	response := &serverpb.GetStatusResponse{Loads: s.loadMonitor.ListLoads(), Server: &umbrav1.ServerStatus{
 		DirectoryRevision:    current.Revision,
 		CertificateExpiresAt: timestamppb.New(s.credentials.Certificate().NotAfter),
 		StartedAt:            timestamppb.New(s.startedAt),

@@ -156,7 +156,7 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	}
 	if join.Identity.Role == pki.RoleServer {
 		_, err = s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-			if err := checkJoinToken(edited, origin.claims, isRepeated); err != nil {
+			if err := checkJoinToken(edited, origin.claims); err != nil {
 				return err
 			}
 			if err := admitServer(edited, join.Identity.Name, join.Address); err != nil {
@@ -173,7 +173,7 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 		return nil, err
 	}
 	current := s.loadView()
-	if err := checkJoinToken(current.Directory, origin.claims, isRepeated); err != nil {
+	if err := checkJoinToken(current.Directory, origin.claims); err != nil {
 		return nil, err
 	}
 	identity, enrollment := join.Identity, newGrant(current)
@@ -193,9 +193,8 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 }
 
 // checkJoinToken fails if the token's node was revoked after the token was created.
-// While a server may still create tokens without a revision, one may be meant to readmit the node, so its first use passes.
-func checkJoinToken(current directory.Directory, claims *auth.Claims, isRepeated bool) error {
-	if join := claims.Join; current.RevokedNodes[join.Identity.String()] > join.Revision && (join.Revision != 0 || isRepeated || current.HasVersion3()) {
+func checkJoinToken(current directory.Directory, claims *auth.Claims) error {
+	if join := claims.Join; current.RevokedNodes[join.Identity.String()] > join.Revision {
 		return status.Errorf(codes.Unauthenticated, "join token %s precedes the revocation of %s or the cluster's upgrade; create another one", claims.ID, join.Identity)
 	}
 	return nil

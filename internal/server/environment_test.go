@@ -17,6 +17,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 const secretValue = "Zq7-not-for-other-roles-K2x"
@@ -93,7 +96,8 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 			node.server.currentView.Store(directory.NewView(released))
 		}
 	}
-	var requestIDs []string
+	plaintext := &ledgerpb.SubmitCommand{Tenant: testTenant, RequestId: "plaintext", Spec: require.Value(convert.ToLedgerSpec(newSpecWithEnvironment(secretValue)))}
+	requestIDs := []string{plaintext.RequestId}
 	submitAndRepeatAll := func(newRequestID string) {
 		requestIDs = append(requestIDs, newRequestID)
 		for _, requestID := range requestIDs {
@@ -101,18 +105,12 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 			requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, newSpecWithEnvironment("other"))))
 		}
 	}
-	submitAndRepeatAll("plaintext")
-	withMode, withSignal := newSpecWithEnvironment(secretValue), newSpecWithEnvironment(secretValue)
-	withMode.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
-	withSignal.StopSignal = "TERM"
-	requireError(t, codes.FailedPrecondition, "explicit mode", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withMode)))
-	withMode.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
-	requireError(t, codes.FailedPrecondition, "automatic mode", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withMode)))
-	requireError(t, codes.FailedPrecondition, "stop signal", getError(c.tenant.Submit(ctx, "ignored by 0.1.0", withSignal)))
-	requireError(t, codes.FailedPrecondition, "filter by group", getError(c.tenant.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{Filter: &umbrav1.TaskFilter{Group: "g"}})))
+	requireError(t, codes.Unavailable, "sealing key", submission.SealEnvironment(c.nodes["s0"].server.loadView(), plaintext))
+	// Release 0.1.0 stored env without encryption.
+	require.Value(c.nodes[c.waitForLeader(0)].server.shards.Execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: plaintext}}))
 	leader := c.nodes[c.waitForLeader(0)].server
 	if leader.upgradeCluster(ctx); leader.isUpgraded() {
-		t.Fatal("the cluster was upgraded while the release of s2 was unknown")
+		t.Fatal("the cluster was upgraded while the directory of s2 was unknown")
 	}
 
 	c.startServer("s2")

@@ -20,7 +20,7 @@ func TestFramedSessionServesOnlyAValidAgent(t *testing.T) {
 	c := startTestCluster(t, 1, provision.Options{})
 	c.publishCells("p0")
 	register := func(config *tls.Config, cell string) (*framed.Stream, *agentpb.SessionResponse, error) {
-		config.NextProtos = []string{framed.Protocol}
+		config.NextProtos = []string{pki.FramedProtocol}
 		stream, response := framed.NewClient(t.Context(), require.Value(tls.Dial("tcp", c.nodes["s0"].address, config))), &agentpb.SessionResponse{}
 		err := stream.SendMsg(&agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{{Cell: cell, Platform: "p0", Agent: &ledgerpb.Agent{}}}})
 		for err == nil && len(response.Updates)+len(response.Refusals) == 0 {

@@ -15,7 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -79,27 +78,6 @@ func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
 	})
 }
 
-// sortByRelease puts the upgraded agents first, since no other lists empty directories.
-func (o *storedObject) sortByRelease(peers []checkpoint.Peer) {
-	isUpgraded := func(peer checkpoint.Peer) bool { return ledger.IsAgentUpgraded(o.cells[peer.Name]) }
-	slices.SortStableFunc(peers, func(a, b checkpoint.Peer) int {
-		switch {
-		case isUpgraded(a) == isUpgraded(b):
-			return 0
-		case isUpgraded(a):
-			return -1
-		}
-		return 1
-	})
-}
-
-// treeRequest selects one of an object's trees.
-type treeRequest struct {
-	kind checkpoint.TreeKind
-	// listsDirectories is set if the caller will list the tree's empty directories.
-	listsDirectories bool
-}
-
 // newTransport returns a transport that only dials.
 func (s *dataRelay) newTransport() *checkpoint.Transport {
 	return checkpoint.NewTransport(checkpoint.TransportConfig{Dial: func(ctx context.Context, cell checkpoint.Peer) (net.Conn, error) {
@@ -151,11 +129,11 @@ func (c *revocableConn) Write(data []byte) (int, error) {
 // openResult connects to a holder of the acknowledged result tree of the object
 // that find returns. It returns nil if there is no such tree.
 func (s *dataRelay) openResult(ctx context.Context, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
-	return s.openTree(ctx, treeRequest{kind: checkpoint.ResultTree}, find)
+	return s.openTree(ctx, checkpoint.ResultTree, find)
 }
 
 // openTree is openResult for either tree. find must ensure that a requested state tree exists.
-func (s *dataRelay) openTree(ctx context.Context, request treeRequest, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
+func (s *dataRelay) openTree(ctx context.Context, kind checkpoint.TreeKind, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
 	for attempt := 1; ; attempt++ {
 		object, err := find()
 		if err != nil || object == nil || len(object.Content.GetResultTree()) == 0 {
@@ -167,14 +145,11 @@ func (s *dataRelay) openTree(ctx context.Context, request treeRequest, find func
 		// A random order spreads the load, and takes a retry away from a damaged copy.
 		holders := object.listPeers((*ledgerpb.Replica).GetVerified)
 		rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
-		if request.listsDirectories {
-			object.sortByRelease(holders)
-		}
 		object.sortByLiveness(holders)
 		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
 		errs := []error{errors.New("no cell serves a verified copy")}
 		for _, holder := range holders {
-			tree, err := s.newTransport().OpenTree(ctx, holder, checkpoint.ObjectID(object.Id), version, request.kind, peer.RelayPriority)
+			tree, err := s.newTransport().OpenTree(ctx, holder, checkpoint.ObjectID(object.Id), version, kind, peer.RelayPriority)
 			if err == nil {
 				return tree, nil
 			}

@@ -78,14 +78,8 @@ func (s *dataRelay) commitPins(ctx context.Context, pins map[artifactName]*artif
 			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}, LatestTime: s.submissions.GetLatestTime()}
 			object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: name.tenant, Name: name.name}, command, nil)
 			pin.artifact, pin.err = object, err
-			// A leader of release 0.1.0 does not renew the deadline.
-			if s.isUpgraded() {
-				pin.submissionDeadline = object.GetSubmissionDeadline()
-			}
-			// An older leader would take a retry with a digest for another spec.
-			if s.hasVersion3() {
-				pin.digest = object.GetDigest()
-			}
+			pin.submissionDeadline = object.GetSubmissionDeadline()
+			pin.digest = object.GetDigest()
 			return nil
 		})
 	}

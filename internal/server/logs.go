@@ -177,7 +177,7 @@ func describeLogLoss(fileSizes map[string]int64, epoch uint64) string {
 
 func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
 	fileSizes := map[string]int64{}
-	tree, err := r.openTaskTree(ctx, r.key, treeRequest{kind: checkpoint.ResultTree}, logPrefix, collectSizes(fileSizes))
+	tree, err := r.openTaskTree(ctx, r.key, checkpoint.ResultTree, logPrefix, collectSizes(fileSizes))
 	if tree == nil {
 		return err
 	}

@@ -16,10 +16,6 @@ import (
 
 // executeOnCell runs command on the cell's shard.
 func (s *fleetService) executeOnCell(ctx context.Context, cell string, command *ledgerpb.Command) error {
-	// A replica of release 0.1.0 would drop what any other command writes.
-	if command.GetDrain() == nil && !s.isUpgraded() {
-		return newUpgradeError("a cordon or a maintenance window")
-	}
 	result, shard, err := s.findCell(ctx, cell)
 	if err != nil {
 		return err

@@ -25,13 +25,13 @@ const (
 )
 
 // pollMeasurement returns the measurement of the first connected holder that answers. Every server tries them in the
-// same order, so the polls meet on one cell. The size is 0 if none answers, or if the ledger cannot store it yet.
+// same order, so the polls meet on one cell. The size is 0 if none answers.
 // hasTimedOut is then set if a holder has exceeded measurementPollTimeout, and so may answer later.
 func (s *dataRelay) pollMeasurement(ctx context.Context, artifact *storedObject, isImage bool) (_ checkpoint.Measurement, hasTimedOut bool) {
 	request := checkpoint.MeasurementRequest{Object: checkpoint.ObjectID(artifact.Id), Version: checkpoint.Version{Sequence: artifactSequence}, IsImage: isImage}
 	for _, holder := range artifact.listPeers(func(replica *ledgerpb.Replica) bool {
 		isConnected := artifact.cells[replica.Cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED
-		return s.hasVersion3() && isConnected && (replica.Verified || artifact.Content == nil)
+		return isConnected && (replica.Verified || artifact.Content == nil)
 	}) {
 		pollCtx, cancel := context.WithTimeout(ctx, measurementPollTimeout)
 		measurement, err := s.newTransport().MeasureArtifact(pollCtx, holder, request)
@@ -57,7 +57,7 @@ func (s *dataRelay) awaitMeasurement(ctx context.Context, artifact *storedObject
 func (s *dataRelay) findUnpackedBytes(ctx context.Context, artifact *ledgerpb.Object, form ledgerpb.InputForm) (int64, error) {
 	isImage := form == ledgerpb.InputForm_INPUT_FORM_IMAGE
 	isRecordedForm := isImage != artifact.IsDirectory
-	if form == ledgerpb.InputForm_INPUT_FORM_AS_STORED || !s.hasVersion3() {
+	if form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
 		return 0, nil
 	} else if isRecordedForm && artifact.UnpackedBytes > 0 {
 		return artifact.UnpackedBytes, nil

@@ -87,7 +87,7 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 		return err
 	}
 	listsDirectories := request.IncludeEmptyDirectories && !request.CheckpointState
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, listsDirectories, addEntry)
+	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, addEntry)
 	if tree != nil {
 		if listsDirectories {
 			err = convertCellError(ctx, visitEmptyOutputDirectories(tree, addEntry))

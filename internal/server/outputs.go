@@ -60,10 +60,10 @@ type fileVisitor func(name string, file checkpoint.FileInfo) error
 
 // openTaskTree returns one of a task's acknowledged trees, and visits its
 // files below prefix. The tree is nil if the task has none.
-func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, request treeRequest, prefix string, visit fileVisitor) (*checkpoint.RemoteTree, error) {
-	tree, err := s.openTree(ctx, request, func() (*storedObject, error) {
+func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string, visit fileVisitor) (*checkpoint.RemoteTree, error) {
+	tree, err := s.openTree(ctx, kind, func() (*storedObject, error) {
 		task, object, err := s.findTaskData(ctx, key)
-		if err == nil && request.kind == checkpoint.StateTree && (object == nil || !object.KeepsState || len(object.Content.GetStateTree()) == 0) {
+		if err == nil && kind == checkpoint.StateTree && (object == nil || !object.KeepsState || len(object.Content.GetStateTree()) == 0) {
 			err = status.Errorf(codes.FailedPrecondition, "task %q has no state to download: only a program that failed or was rejected "+
 				"after a checkpoint keeps one, and its status is %s", key.RequestId, strings.TrimPrefix(task.Status.String(), "STATUS_"))
 		}
@@ -80,7 +80,7 @@ func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, req
 }
 
 // openTaskFiles opens a task's outputs, or the state that it keeps, and visits their files. The tree may be nil.
-func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState, listsDirectories bool, visit fileVisitor) (*checkpoint.RemoteTree, error) {
+func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool, visit fileVisitor) (*checkpoint.RemoteTree, error) {
 	kind, prefix := checkpoint.ResultTree, outputPrefix
 	if isState {
 		kind, prefix = checkpoint.StateTree, ""
@@ -90,7 +90,7 @@ func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, is
 			prefix = ledger.ProcessFilesDirectory + "/"
 		}
 	}
-	return s.openTaskTree(ctx, key, treeRequest{kind, listsDirectories}, prefix, func(name string, file checkpoint.FileInfo) error { return visit(escapeInvalidUTF8(name), file) })
+	return s.openTaskTree(ctx, key, kind, prefix, func(name string, file checkpoint.FileInfo) error { return visit(escapeInvalidUTF8(name), file) })
 }
 
 // escapeInvalidUTF8 replaces each byte of path that is not UTF-8, which no protobuf string can hold, by %XX.
@@ -149,7 +149,7 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 	for _, requested := range request.Ranges {
 		files[requested.Name] = checkpoint.FileInfo{}
 	}
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, false, func(name string, file checkpoint.FileInfo) error {
+	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, func(name string, file checkpoint.FileInfo) error {
 		if _, isRequested := files[name]; isRequested {
 			files[name] = file
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
-	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 
@@ -122,7 +121,7 @@ func (s *directoryCache) dialRaftConnection(ctx context.Context, name string) (n
 		return nil, err
 	}
 	config := s.credentials.NewClientConfig(s.expectServer(name))
-	config.NextProtos = []string{gateway.RawProtocol}
+	config.NextProtos = []string{pki.RaftProtocol}
 	connection := tls.Client(tcpConnection, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		tcpConnection.Close()

@@ -124,8 +124,8 @@ func deleteUnusedArtifact(name string, releasePin func() (isUnused bool, err err
 // releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
 func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) (isUnused bool, _ error) {
 	artifact, err := s.findArtifact(ctx, key)
-	if status.Code(err) == codes.NotFound || err == nil && (!s.isUpgraded() || artifact.PinnedUntil == 0) {
-		return s.isUpgraded(), nil
+	if status.Code(err) == codes.NotFound || err == nil && artifact.PinnedUntil == 0 {
+		return true, nil
 	}
 	if err != nil {
 		return false, err
@@ -151,7 +151,7 @@ func (s *Server) sweepPins(ctx context.Context) {
 func (s *Server) lowerLedPins(ctx context.Context) error {
 	var pinned []*ledgerpb.Object
 	for shard := range s.listLedGroups() {
-		if !s.isUpgraded() || !slices.Contains(s.loadView().ArtifactShards, shard) {
+		if !slices.Contains(s.loadView().ArtifactShards, shard) {
 			continue
 		}
 		if err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifacts{}}, func(page *shardpb.QueryResult) {

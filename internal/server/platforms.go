@@ -151,10 +151,8 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 	}
 	_, err = s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
 		delete(edited.Platforms, request.Platform)
-		if edited.WasRestored() || edited.HasVersion3() {
-			// During a restore, no earlier registration may revert the move that follows.
-			edited.SetAssignmentTime(request.Platform, s.readLedgerTime().UnixMilli())
-		}
+		// During a restore, no earlier registration may revert the move that follows.
+		edited.SetAssignmentTime(request.Platform, s.readLedgerTime().UnixMilli())
 		return nil
 	})
 	return &umbrav1.RetirePlatformResponse{}, err

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -36,9 +35,6 @@ func (s *policyService) GetPolicy(ctx context.Context, _ *umbrav1.GetPolicyReque
 func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.UpdatePolicyRequest) (*umbrav1.UpdatePolicyResponse, error) {
 	if _, err := convert.MergePolicy(&ledgerpb.Policy{}, request.Policy); err != nil {
 		return nil, err
-	}
-	if changes := request.Policy; cmp.Or(changes.GetCellResetMtbf(), changes.GetCellLossMtbf(), changes.GetPlatformLossMtbf()) != nil && !s.isUpgraded() {
-		return nil, newUpgradeError("a mean time between failures")
 	}
 	audit := newOperatorAudit(ctx, "")
 	audit.Target = protojson.MarshalOptions{}.Format(request.Policy)

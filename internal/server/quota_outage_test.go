@@ -42,7 +42,6 @@ func TestNewLeaderRecoversTheShareInTransitToADeadShard(t *testing.T) {
 	c.joinServer("s2")
 	c.addShard(1, []string{"s1"}, "p1", "p3")
 	c.addShard(2, []string{"s2"}, "p4")
-	require.WaitUntil(t, "the directory has version 3", c.nodes["s0"].server.hasVersion3)
 	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
 	c.killServer("s2")
 	// The leader of shard 1 would take over the shares while shard 0 restarts, which invalidates the usage bounds.
@@ -73,7 +72,6 @@ func TestQuotaSharesMoveWhileShardZeroIsDown(t *testing.T) {
 	c.joinServer("s1")
 	c.addShard(1, []string{"s1"}, "p2")
 	c.addShard(2, []string{"s1"}, "p3")
-	require.WaitUntil(t, "the directory has version 3", c.nodes["s1"].server.hasVersion3)
 	require.Value(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{RunningPowerWatts: 900}}))
 	c.killServer("s0")
 

@@ -42,7 +42,7 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	if err := s.setReplicatedMarker(shardID, false); err != nil {
 		return err
 	}
-	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, HasVersion3: s.hasVersion3, Logger: s.logger, ForceRecovery: true}); err != nil {
+	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}
 	for wait.Sleep(ctx, flushDelay) {

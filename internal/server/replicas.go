@@ -56,7 +56,7 @@ func (s *localReplicas) openReplicas() error {
 			}
 		}
 		if _, err := os.Stat(path); err == nil || slices.Contains(layout.Replicas, s.name) {
-			config := shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, HasVersion3: s.hasVersion3, FeedBytes: s.config.FeedBytes, Logger: s.logger}
+			config := shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, FeedBytes: s.config.FeedBytes, Logger: s.logger}
 			openings.Go(func() error { return s.router.OpenShard(config) })
 		}
 	}

@@ -47,10 +47,7 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 		return nil, nil, err
 	}
 	now := time.Now()
-	// A surviving copy without version 3 may be that of a cluster with older servers, whose revocations reach only its revision.
-	if known == file.Directory() || known.HasVersion3() {
-		restored.RaiseGenerations(now)
-	}
+	restored.RaiseGenerations(now)
 	if known == file.Directory() {
 		// Any token may have been revoked since the backup. A server with a surviving copy knows which, and replaces this one.
 		restored.InvalidateTokens(now)

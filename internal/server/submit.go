@@ -12,7 +12,6 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
@@ -226,20 +225,6 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	spec, err := convert.ToLedgerSpec(request.Spec)
 	if err != nil {
 		return nil, err
-	}
-	switch {
-	case s.isUpgraded():
-	case ledger.GetRequiredProtocol(spec) > 0 || spec.Pipeline != nil || spec.Array != nil:
-		return nil, newUpgradeError("an image, a secret, a stop signal, a group or an array")
-	case ledger.HasProcessLayout(spec):
-		return nil, newUpgradeError("process mode")
-	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
-		return nil, newUpgradeError("explicit mode without " + ledger.CheckpointModeVariable + " in env")
-	case request.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC && spec.Exec.Env[ledger.CheckpointModeVariable] == "":
-		return nil, newUpgradeError("automatic mode")
-	default:
-		// A leader of release 0.1.0 would compare these fields with those of a retry through a server that omits them.
-		spec.CheckpointMode, spec.MayOverrun = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, false
 	}
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
 	return submit, submission.SealEnvironment(s.loadView(), submit)

@@ -185,9 +185,6 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 
 // resolveFilter restricts filter to the tasks that the caller may see.
 func (s *taskService) resolveFilter(ctx context.Context, filter *umbrav1.TaskFilter) (*storepb.TaskFilter, error) {
-	if filter.GetGroup()+filter.GetRequestIdSubstring() != "" && !s.isUpgraded() {
-		return nil, newUpgradeError("a filter by group or request_id_substring")
-	}
 	tenant, err := getCaller(ctx).restrictTenant("filter.tenant", filter.GetTenant())
 	if err != nil {
 		return nil, err

@@ -33,11 +33,9 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 	if err != nil {
 		return nil, err
 	}
-	// A replica of release 0.1.0 would refuse the handover to another publisher.
-	if publisher := getCaller(ctx).getPublisherName(); s.isUpgraded() {
-		for _, publication := range publications {
-			publication.Telemetry.Publisher = publisher
-		}
+	publisher := getCaller(ctx).getPublisherName()
+	for _, publication := range publications {
+		publication.Telemetry.Publisher = publisher
 	}
 	// A new platform needs shard 0, for which the known ones must not wait.
 	unassigned, knownErr := s.publishToKnownPlatforms(ctx, s.loadView(), publications)
@@ -93,8 +91,7 @@ func (s *telemetryService) publishToKnownPlatforms(ctx context.Context, current 
 // publishToShard commits the publications of the cells that owner has. It then creates
 // the others, unless another shard refuses one as its own cell on another platform.
 func (s *telemetryService) publishToShard(ctx context.Context, current *directory.View, owner uint32, publications []*ledgerpb.Publication) error {
-	// An older leader ignores skips_new_cells, and would create every cell that it is asked about.
-	remaining, knownErr := s.executePublications(ctx, owner, publications, current.ShardCount > 1 && current.HasVersion3())
+	remaining, knownErr := s.executePublications(ctx, owner, publications, current.ShardCount > 1)
 	if len(remaining) == 0 {
 		return knownErr
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
-func TestVersion3WaitsForEveryServerAndKeepsTheSealingKeys(t *testing.T) {
+func TestUpgradeWaitsForEveryServerAndKeepsTheSealingKeys(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, provision.Options{})
 	c.killServer("s2")
@@ -25,15 +25,17 @@ func TestVersion3WaitsForEveryServerAndKeepsTheSealingKeys(t *testing.T) {
 		}
 	}
 	leader := c.nodes[c.waitForLeader(0)].server
-	if leader.upgradeCluster(t.Context()); leader.hasVersion3() {
-		t.Fatal("the directory got version 3 while the release of s2 was unknown")
+	if leader.upgradeCluster(t.Context()); leader.isUpgraded() {
+		t.Fatal("the directory was upgraded while the directory of s2 was unknown")
 	}
 
 	c.startServer("s2")
 	for name, node := range c.nodes {
-		require.WaitUntil(t, name+" has version 3", node.server.hasVersion3)
+		require.WaitUntil(t, name+" is upgraded", node.server.isUpgraded)
 		if !slices.EqualFunc(node.server.loadView().SealingKeys, expectedKeys, slices.Equal) {
 			t.Errorf("the upgrade changed the sealing keys of %s", name)
 		}
 	}
 }
+
+func (s *Server) isUpgraded() bool { return s.loadView().FormatVersion == directory.FormatVersion }

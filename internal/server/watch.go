@@ -158,12 +158,7 @@ func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32
 func (w *watcher) newShardRequest(shard uint32) *shardpb.WatchRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request := &shardpb.WatchRequest{After: w.sequences[shard], Tasks: w.filter, Cells: w.request.IncludeCells}
-	// A replica of an earlier release would ignore the offset.
-	if w.hasVersion3() || w.taskOffsets[shard] > 0 {
-		request.TaskOffset = new(uint32(w.taskOffsets[shard]))
-	}
-	return request
+	return &shardpb.WatchRequest{After: w.sequences[shard], Tasks: w.filter, Cells: w.request.IncludeCells, TaskOffset: new(uint32(w.taskOffsets[shard]))}
 }
 
 func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {

@@ -3,14 +3,11 @@ package server
 import (
 	"context"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
@@ -95,17 +92,4 @@ func TestRefusedArrayCreatesNoTask(t *testing.T) {
 	if tasks := collectAll(c.tenant.ListTasks(t.Context(), nil)); len(tasks) != 1 {
 		t.Errorf("%d tasks exist, expected 1", len(tasks))
 	}
-}
-
-func TestPolicyThatAnOldLeaderWouldDropIsRefused(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3, provision.Options{})
-	c.killServer("s2") // Its release stays unknown, so the directory keeps its version.
-	for _, name := range []string{"s0", "s1"} {
-		released := require.Value(directory.Load(c.nodes[name].config.CredentialsDirectory))
-		released.FormatVersion = 1
-		c.nodes[name].server.currentView.Store(directory.NewView(released))
-	}
-	request := &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{PlatformLossMtbf: durationpb.New(2400 * time.Hour)}}
-	requireCode(t, codes.FailedPrecondition, getError(c.operator.Policy.UpdatePolicy(t.Context(), request)))
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // BatchFormatVersion is the version of a log entry's content. An entry
-// without a large spec has store.InlineFormatVersion, which release 0.1.0 applies too.
+// without a large spec has store.InlineFormatVersion.
 const BatchFormatVersion = 2
 
 // targetBatchBytes is the size at which a batch takes no more transactions.
@@ -23,8 +23,7 @@ const targetBatchBytes = 1 << 20
 
 // encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the
 // length of that prefix. It sets the Encoded field of each to a part of data.
-// Only if mayOmitSpecs is set may the batch have BatchFormatVersion, and only with mayOmitAmended too a SpecUpdate.
-func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs, mayOmitAmended bool) (data []byte, changeCount int, err error) {
+func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCount int, err error) {
 	type sizedTransaction struct {
 		*ledgerpb.Transaction
 		size int
@@ -34,8 +33,8 @@ func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs, mayOmitAme
 	for ; changeCount < len(changes) && byteCount < targetBatchBytes; changeCount++ {
 		change := changes[changeCount]
 		transaction := sizedTransaction{change.Transaction, change.Transaction.SizeVT()}
-		if mayOmitSpecs && transaction.size > ledger.MaxInlineSpecBytes {
-			if reduced := change.OmitLargeSpecs(mayOmitAmended); reduced != nil {
+		if transaction.size > ledger.MaxInlineSpecBytes {
+			if reduced := change.OmitLargeSpecs(); reduced != nil {
 				transaction, batch.FormatVersion = sizedTransaction{reduced, reduced.SizeVT()}, BatchFormatVersion
 			}
 		}

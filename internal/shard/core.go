@@ -85,10 +85,6 @@ type Core struct {
 	// runInBackground, if set, calls its argument on another goroutine. The workers use it.
 	runInBackground                  func(func())
 	encodingWorker, publishingWorker worker
-	// isUpgraded is Config.IsUpgraded. The encoding worker calls it.
-	isUpgraded func() bool
-	// hasVersion3 is Config.HasVersion3.
-	hasVersion3 func() bool
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -116,7 +112,7 @@ type Core struct {
 
 // NewCore loads the live records from records. Call SetLog before any other method.
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
-	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }, hasVersion3: func() bool { return true }}
+	c := &Core{store: records, logger: logger}
 	c.cellSessions = map[string]*Session{}
 	for class := range c.queues {
 		c.queues[class].capacity = limitsByClass[class].capacity
@@ -235,7 +231,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		c.leadership.Leader = event.Leader
 		if event.Ready {
 			c.leadership.Term = event.Term
-			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded, hasVersion3: c.hasVersion3}
+			c.pipeline.proposer = &proposer{log: c.log, term: event.Term}
 			c.state.SetFollower(false)
 			c.startPlanner()
 		}
@@ -274,6 +270,4 @@ func (c *Core) stepDown() {
 func (c *Core) resetPlanner() {
 	c.state.SetFollower(!c.isLeader())
 	c.planner = planner.New(c.state)
-	c.planner.SetUpgradeCheck(func() bool { return c.isUpgraded() })
-	c.planner.SetVersion3Check(func() bool { return c.hasVersion3() })
 }

@@ -41,18 +41,16 @@ func (s *singleUpdateStream) Send(response *agentpb.SessionResponse) error {
 	return io.EOF
 }
 
-func TestTasksOfAScheduleAreSplitOnlyForAnAgentThatJoinsThem(t *testing.T) {
+func TestTasksOfALargeScheduleAreSplit(t *testing.T) {
 	const taskCount = 24
 	f := newLeaderWithLargeTasks(t, taskCount)
-	for _, joinsTasks := range []bool{false, true} {
-		stream, sink := &singleUpdateStream{}, &streamSink{responses: make(chan *agentpb.SessionResponse, 1), joinsTasks: joinsTasks}
-		sink.Send(&agentpb.SessionResponse{Updates: []*agentpb.ScheduleUpdate{schedule.MakeFullUpdate(f.state.Cell("p0-c0"), 1)}})
+	stream, sink := &singleUpdateStream{}, &streamSink{responses: make(chan *agentpb.SessionResponse, 1)}
+	sink.Send(&agentpb.SessionResponse{Updates: []*agentpb.ScheduleUpdate{schedule.MakeFullUpdate(f.state.Cell("p0-c0"), 1)}})
 
-		_ = (&Replica{}).sendResponses(t.Context(), stream, sink)
+	_ = (&Replica{}).sendResponses(t.Context(), stream, sink)
 
-		if update := stream.updates[0]; !update.Full || len(update.Tasks) != taskCount || (stream.maxMessageBytes < 16<<20) != joinsTasks {
-			t.Errorf("joinsTasks = %t: full = %t with %d tasks, in messages of up to %d bytes", joinsTasks, update.Full, len(update.Tasks), stream.maxMessageBytes)
-		}
+	if update := stream.updates[0]; !update.Full || len(update.Tasks) != taskCount || stream.maxMessageBytes >= 16<<20 {
+		t.Errorf("full = %t with %d tasks, in messages of up to %d bytes", update.Full, len(update.Tasks), stream.maxMessageBytes)
 	}
 }
 

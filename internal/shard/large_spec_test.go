@@ -47,8 +47,7 @@ func (f *fixture) requireLargeTasks(requestIDs ...string) {
 }
 
 func TestLargeSpecEntersTheLogOnce(t *testing.T) {
-	leader, follower, isUpgraded := newFollower(t), newFollower(t), false
-	leader.isUpgraded = func() bool { return isUpgraded }
+	leader, follower := newFollower(t), newFollower(t)
 	var entries [][]byte
 	leader.log.onPropose = func(entry []byte) { entries = append(entries, entry) }
 	// execute replicates commands, and describes their log entries.
@@ -65,10 +64,9 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 		return specCount, mayOmitSpecs
 	}
 	leader.leadCells(1)
-	if specCount, mayOmitSpecs := execute(makeLargeSubmit("before"), makeCut(2, 400_000)); specCount < 2 || mayOmitSpecs {
-		t.Fatalf("the log has %d specs, and mayOmitSpecs = %t before the upgrade, expected one in each record", specCount, mayOmitSpecs)
+	if specCount, mayOmitSpecs := execute(makeLargeSubmit("before"), makeCut(2, 400_000)); specCount != 1 || !mayOmitSpecs {
+		t.Fatalf("the log has %d specs, and mayOmitSpecs = %t, expected 1 and true", specCount, mayOmitSpecs)
 	}
-	isUpgraded = true
 	if specCount, _ := execute(makeLargeSubmit("after"), makeLargeSubmit("live"), makeCut(3, 100_000), makeCancel("a", "before"), makeCancel("a", "after")); specCount != 2 {
 		t.Fatalf("the log has %d specs, expected those of the 2 new tasks", specCount)
 	}

@@ -14,8 +14,6 @@ import (
 type proposer struct {
 	log  Log
 	term uint64
-	// isUpgraded and hasVersion3 are those of Core.
-	isUpgraded, hasVersion3 func() bool
 
 	mutex     sync.Mutex
 	unencoded []*ledger.Change
@@ -57,7 +55,7 @@ func (p *proposer) proposeQueued() {
 }
 
 func (p *proposer) proposeBatch(changes []*ledger.Change) (changeCount int, err error) {
-	entry, changeCount, err := encodeBatch(p.term, changes, p.isUpgraded(), p.hasVersion3())
+	entry, changeCount, err := encodeBatch(p.term, changes)
 	if err != nil {
 		return 0, err
 	}

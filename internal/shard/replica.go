@@ -38,10 +38,6 @@ type Config struct {
 	ForceRecovery bool
 	// FeedBytes is passed to store.Config.
 	FeedBytes int64
-	// IsUpgraded reports whether every replica knows BatchFormatVersion. Nil means that they do.
-	IsUpgraded func() bool
-	// HasVersion3 reports whether the cluster's directory has version 3. Nil means that it does.
-	HasVersion3 func() bool
 	// FS holds the store. The default is vfs.Default.
 	FS vfs.FS
 	// Logger defaults to slog.Default().
@@ -88,9 +84,6 @@ type LeaderView struct {
 func Open(config Config) (*Replica, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("shard", config.ID)
-	if config.IsUpgraded == nil {
-		config.IsUpgraded = func() bool { return true }
-	}
 	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: wait.NewSignal(), stopped: make(chan struct{})}
 	r.feedScans = admission.NewPool[string](admission.Limits{MinShare: maxTenantFeedScans, MaxShare: maxTenantFeedScans})
 	err := r.openParts()
@@ -99,10 +92,6 @@ func Open(config Config) (*Replica, error) {
 	}
 	if err != nil {
 		return nil, err
-	}
-	r.core.isUpgraded = config.IsUpgraded
-	if config.HasVersion3 != nil {
-		r.core.hasVersion3 = config.HasVersion3
 	}
 	r.core.SetLog(r.group)
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
@@ -118,17 +107,13 @@ func Open(config Config) (*Replica, error) {
 	return r, nil
 }
 
-// snapshotStore sends a store's files once every replica can install them.
+// snapshotStore sends a store's files as a replica's snapshot.
 type snapshotStore struct {
 	*store.Store
-	isUpgraded func() bool
 }
 
 func (s snapshotStore) OpenSnapshot() (raftlog.Snapshot, error) {
-	if s.isUpgraded() {
-		return s.OpenFileSnapshot()
-	}
-	return s.Store.OpenSnapshot()
+	return s.OpenFileSnapshot()
 }
 
 // openParts opens the store, and then reads the log while the core loads the live records.
@@ -167,7 +152,7 @@ func (r *Replica) openGroup() error {
 		ID:            consensus.GroupID(r.config.ID),
 		Directory:     r.config.FS.PathJoin(r.config.Directory, logDirectoryName),
 		Durable:       durable,
-		Snapshots:     snapshotStore{r.store, r.config.IsUpgraded},
+		Snapshots:     snapshotStore{r.store},
 		ForceRecovery: r.config.ForceRecovery,
 	})
 	return err

@@ -60,7 +60,7 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string, markerKe
 		}
 		for _, transaction := range transactions {
 			changes := []*ledger.Change{state.Load(transaction)}
-			data, _, err := encodeBatch(position.Term, changes, false, false)
+			data, _, err := encodeBatch(position.Term, changes)
 			if err != nil {
 				return err
 			}

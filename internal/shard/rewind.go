@@ -26,11 +26,10 @@ func (c *Core) handleClockRewind() {
 }
 
 // rewindLedger sets ledger time back if it is far ahead of the clock, and reports whether it has.
-// A replica of 0.1.0 would stop at such a transaction, so a rolling upgrade must have ended.
 func (c *Core) rewindLedger() bool {
 	now := c.log.Now().UnixMilli()
 	lead := c.state.Time() - now
-	if lead <= maxLedgerLead || !c.isUpgraded() {
+	if lead <= maxLedgerLead {
 		return false
 	}
 	c.logger.Warn("ledger time is ahead of the servers' clocks, and is set back", "lead", time.Duration(lead)*time.Millisecond)

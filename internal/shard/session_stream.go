@@ -36,8 +36,6 @@ type streamSink struct {
 	// isAwaited is set when the core has found responses full.
 	isAwaited atomic.Bool
 	isBusy    atomic.Bool
-	// joinsTasks is SessionRequest.JoinsTasks.
-	joinsTasks bool
 }
 
 func (s *streamSink) IsReady() bool {
@@ -61,7 +59,7 @@ func (s *streamSink) Close() { close(s.closed) }
 func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionRequest, authorize func(*ledgerpb.Registration) error) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	sink := &streamSink{responses: make(chan *agentpb.SessionResponse, 1), closed: make(chan struct{}), joinsTasks: first.JoinsTasks}
+	sink := &streamSink{responses: make(chan *agentpb.SessionResponse, 1), closed: make(chan struct{})}
 	session := newSession(sink)
 	if err := r.post(ctx, func() { r.core.addSession(session) }); err != nil {
 		return err
@@ -111,9 +109,7 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 		select {
 		case response := <-sink.responses:
 			updateCount := len(response.Updates)
-			if sink.joinsTasks {
-				response.Updates = agentpb.SplitTasks(response.Updates)
-			}
+			response.Updates = agentpb.SplitTasks(response.Updates)
 			if err := sendInParts(stream, response); err != nil {
 				return err
 			}

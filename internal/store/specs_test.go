@@ -17,10 +17,14 @@ import (
 )
 
 // commitOmittingSpec commits task in a batch of FormatVersion, as a shard does.
+// Without mayOmitAmended, the batch repeats an amended spec, as those of c299a07 do.
 func (f *fixture) commitOmittingSpec(task *ledgerpb.Task, mayOmitAmended bool) {
 	transaction := &ledgerpb.Transaction{Sequence: f.state.Sequence() + 1, Time: f.now, Tasks: []*ledgerpb.Task{task}}
 	change := f.state.Load(transaction)
-	reduced := change.OmitLargeSpecs(mayOmitAmended)
+	reduced := change.OmitLargeSpecs()
+	if !mayOmitAmended && len(reduced.SpecUpdates) > 0 {
+		reduced.Tasks[0], reduced.SpecUpdates = task, nil
+	}
 	change.EncodeAs(reduced, make([]byte, reduced.SizeVT()))
 	f.Append(Commit{
 		Position: raftlog.Position{Index: transaction.Sequence + 1, Term: 1},

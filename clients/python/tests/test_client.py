@@ -12,10 +12,9 @@ import unittest
 from base64 import b64decode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
-from http.client import HTTPResponse
 from pathlib import Path
 from unittest import mock
 from urllib.parse import urlsplit
@@ -234,25 +233,6 @@ class ClientTest(unittest.TestCase):
         self.client.submit(request_id, spec)
         self.assertEqual(self.client.wait(request_id).state, umbra.TaskState.SUCCEEDED)
         return "".join(f"{number}\n" for number in range(1, 1_000_001)).encode()
-
-    def test_calls_without_new_features_suit_a_server_of_the_first_release(self) -> None:
-        new_fields = "secrets checkpointMode stopSignal stopGracePeriod group dependsOn image isDirectory includeSha256"
-        post = Server.post
-
-        def refuse_new_fields(
-            server: Server, method: str, headers: dict[str, str], body: bytes, timeout: float
-        ) -> AbstractContextManager[HTTPResponse]:
-            for name in new_fields.split():
-                if f'"{name}":'.encode() in body:
-                    raise umbra.UmbraError("invalid_argument", f'unmarshal message: unknown field "{name}"')
-            return post(server, method, headers, body, timeout)
-
-        with mock.patch.object(Server, "post", refuse_new_fields):
-            content = self.produce_output("first-release")
-            (path,) = self.client.download_outputs("first-release", self.directory)
-            self.client.upload(path, "first-release")
-
-        self.assertEqual(path.read_bytes(), content)
 
     def test_overlapping_downloads_each_return_the_whole_output(self) -> None:
         content = self.produce_output("overlapping")

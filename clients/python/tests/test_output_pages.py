@@ -7,7 +7,7 @@ from typing import Any
 from unittest import mock
 
 import umbra
-from umbra._transport import Transport, UmbraError
+from umbra._transport import Transport
 
 
 class OutputPageTest(unittest.TestCase):
@@ -21,15 +21,6 @@ class OutputPageTest(unittest.TestCase):
             mock.patch.object(Transport, "call", side_effect=lambda _, request, __: pages[request["afterName"]]),
         ):
             self.assertEqual(client.list_outputs("job"), {"a": 0, "b": 2, "c": 3})
-
-    def test_server_without_pages_returns_the_whole_list(self) -> None:
-        def answer_call(_method: str, request: dict[str, Any], _timeout: float) -> dict[str, Any]:
-            if "afterName" in request:
-                raise UmbraError(code="invalid_argument", message='unknown field "afterName"')
-            return {"outputs": [{"name": "a"}]}
-
-        with umbra.Client.from_config() as client, mock.patch.object(Transport, "call", side_effect=answer_call):
-            self.assertEqual(client.list_outputs("job"), {"a": 0})
 
     def test_download_creates_empty_directories(self) -> None:
         def answer_call(_method: str, request: dict[str, Any], _timeout: float) -> dict[str, Any]:

@@ -421,17 +421,11 @@ class Client:
         return self._list_entries(key, {})
 
     def _list_entries(self, key: Message, options: Message) -> dict[str, int]:
-        """Return the sizes in every page of ListOutputs. A server without pages gets no options either."""
+        """Return the sizes in every page of ListOutputs."""
         request = key | {"afterName": ""} | options
         sizes: dict[str, int] = {}
         while True:
-            try:
-                page = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
-            except UmbraError as error:
-                if 'unknown field "afterName"' not in error.message:
-                    raise
-                request = key  # A server of an earlier release returns the whole list.
-                continue
+            page = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
             sizes |= {output["name"]: int(output.get("sizeBytes", 0)) for output in page.get("outputs", [])}
             if not page.get("hasMore"):
                 return sizes

@@ -98,13 +98,10 @@ class FileDownload:
             self.offset += file.write(data)
 
     def verify_content(self, expected_digest: str | None) -> None:
-        """Complete the file, or discard it if bytes from an earlier download may be wrong.
-
-        A server of release 0.1.0 sends no digest.
-        """
+        """Complete the file, or discard it if bytes from an earlier download may be wrong."""
         self._partial_path.touch()  # An empty output has no data.
         actual_digest, actual_size, is_resumed = compute_sha256(self._partial_path), self.offset, self._is_resumed
-        if actual_size == self._size and (actual_digest == expected_digest if expected_digest else not is_resumed):
+        if actual_size == self._size and actual_digest == expected_digest:
             self._partial_path.replace(self._path)
             self.is_complete = True
             return
@@ -140,12 +137,7 @@ def download_files(transport: Transport, key: Message, sizes: dict[str, int], di
             # The server lists every output for each call, so a call reads many.
             for batch in split_into_batches(({"name": name} for name in files), MAX_OUTPUT_RANGES):
                 pending = deque(files[entry["name"]] for entry in batch)
-                try:
-                    read_files(transport, key | {"includeSha256": True}, pending)
-                except UmbraError as error:
-                    if 'unknown field "includeSha256"' not in error.message:
-                        raise
-                    read_files(transport, key, pending)  # The server runs release 0.1.0.
+                read_files(transport, key | {"includeSha256": True}, pending)
             files = {name: file for name, file in files.items() if not file.is_complete}
     return list(paths.values())
 

@@ -140,10 +140,6 @@ type SessionRequest struct {
 	// schedule arrives. A registration replaces the cell's earlier stream.
 	Registrations []*ledgerpb.Registration `protobuf:"bytes,2,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Reports       []*NumberedReport        `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
-	// The agent has a SpecCache, so updates may omit a large spec that the stream has carried. Read from the first request only.
-	CachesSpecs bool `protobuf:"varint,10,opt,name=caches_specs,json=cachesSpecs,proto3" json:"caches_specs,omitempty"`
-	// The agent accepts tasks in a partial update. Read from the first request only.
-	JoinsTasks bool `protobuf:"varint,30,opt,name=joins_tasks,json=joinsTasks,proto3" json:"joins_tasks,omitempty"`
 	// The address of a server that the agent cannot reach. Instead of a redirect to it, the server relays the session. Read from the first request only.
 	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
 	// The ledger time of the last cell record that this shard has sent outside a reconciliation, or 0. Read from the first request only.
@@ -201,20 +197,6 @@ func (x *SessionRequest) GetReports() []*NumberedReport {
 		return x.Reports
 	}
 	return nil
-}
-
-func (x *SessionRequest) GetCachesSpecs() bool {
-	if x != nil {
-		return x.CachesSpecs
-	}
-	return false
-}
-
-func (x *SessionRequest) GetJoinsTasks() bool {
-	if x != nil {
-		return x.JoinsTasks
-	}
-	return false
 }
 
 func (x *SessionRequest) GetUnreachableAddress() string {
@@ -854,17 +836,14 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xb9\x02\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x81\x02\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
-	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12!\n" +
-	"\fcaches_specs\x18\n" +
-	" \x01(\bR\vcachesSpecs\x12\x1f\n" +
-	"\vjoins_tasks\x18\x1e \x01(\bR\n" +
-	"joinsTasks\x12/\n" +
+	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12/\n" +
 	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\x12#\n" +
-	"\rregistered_at\x18P \x01(\x03R\fregisteredAt\"V\n" +
+	"\rregistered_at\x18P \x01(\x03R\fregisteredAtJ\x04\b\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1f\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xd8\x02\n" +

@@ -151,11 +151,7 @@ type InputSource struct {
 	// Cells of the caller's platform that have asked for the same content earlier.
 	Caches []*InputHolder `protobuf:"bytes,7,rep,name=caches,proto3" json:"caches,omitempty"`
 	// The cells with a verified copy, nearest first.
-	Replicas []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Set if an agent of 0.1.0 holds a copy, which it serves only to servers.
-	Relay *ReadInputRequest `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
-	// As relay, for the outputs of a task. An earlier agent would take a relay of those for an empty directory.
-	OutputRelay   *ReadInputRequest `protobuf:"bytes,20,opt,name=output_relay,json=outputRelay,proto3" json:"output_relay,omitempty"`
+	Replicas      []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,20 +242,6 @@ func (x *InputSource) GetReplicas() []*InputHolder {
 	return nil
 }
 
-func (x *InputSource) GetRelay() *ReadInputRequest {
-	if x != nil {
-		return x.Relay
-	}
-	return nil
-}
-
-func (x *InputSource) GetOutputRelay() *ReadInputRequest {
-	if x != nil {
-		return x.OutputRelay
-	}
-	return nil
-}
-
 type InputHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -313,157 +295,6 @@ func (x *InputHolder) GetAddress() string {
 	return ""
 }
 
-type ReadInputRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The task's cell, or the target of its move.
-	Cell string            `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Task *ledgerpb.TaskKey `protobuf:"bytes,2,opt,name=task,proto3" json:"task,omitempty"`
-	// An index in Spec.inputs.
-	InputIndex uint32 `protobuf:"varint,3,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
-	Offset     int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	// For the outputs of a task, the file to read. Empty lists the files.
-	Path []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
-	// List the empty directories in place of the files, each with a final "/". An earlier server ignores it.
-	ListsEmptyDirectories bool `protobuf:"varint,6,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
-	// After the file at path, send each file that follows it in the list. An earlier server ignores it.
-	ReadsFollowingFiles bool `protobuf:"varint,7,opt,name=reads_following_files,json=readsFollowingFiles,proto3" json:"reads_following_files,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *ReadInputRequest) Reset() {
-	*x = ReadInputRequest{}
-	mi := &file_agent_agentpb_input_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadInputRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadInputRequest) ProtoMessage() {}
-
-func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_input_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadInputRequest.ProtoReflect.Descriptor instead.
-func (*ReadInputRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReadInputRequest) GetCell() string {
-	if x != nil {
-		return x.Cell
-	}
-	return ""
-}
-
-func (x *ReadInputRequest) GetTask() *ledgerpb.TaskKey {
-	if x != nil {
-		return x.Task
-	}
-	return nil
-}
-
-func (x *ReadInputRequest) GetInputIndex() uint32 {
-	if x != nil {
-		return x.InputIndex
-	}
-	return 0
-}
-
-func (x *ReadInputRequest) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *ReadInputRequest) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
-func (x *ReadInputRequest) GetListsEmptyDirectories() bool {
-	if x != nil {
-		return x.ListsEmptyDirectories
-	}
-	return false
-}
-
-func (x *ReadInputRequest) GetReadsFollowingFiles() bool {
-	if x != nil {
-		return x.ReadsFollowingFiles
-	}
-	return false
-}
-
-type ReadInputResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A part of the content, or in a list the path of one file.
-	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// With reads_following_files, in place of data: the file has ended, and the one at this path follows.
-	NextPath      []byte `protobuf:"bytes,2,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadInputResponse) Reset() {
-	*x = ReadInputResponse{}
-	mi := &file_agent_agentpb_input_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadInputResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadInputResponse) ProtoMessage() {}
-
-func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_input_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadInputResponse.ProtoReflect.Descriptor instead.
-func (*ReadInputResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ReadInputResponse) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *ReadInputResponse) GetNextPath() []byte {
-	if x != nil {
-		return x.NextPath
-	}
-	return nil
-}
-
 var File_agent_agentpb_input_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_input_proto_rawDesc = "" +
@@ -476,7 +307,7 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\rR\n" +
 	"firstIndex\"J\n" +
 	"\x14LocateInputsResponse\x122\n" +
-	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\x88\x03\n" +
+	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\x9d\x02\n" +
 	"\vInputSource\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -486,27 +317,13 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\tR\x04path\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\tR\x06sha256\x120\n" +
 	"\x06caches\x18\a \x03(\v2\x18.umbra.agent.InputHolderR\x06caches\x124\n" +
-	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicas\x123\n" +
-	"\x05relay\x18\t \x01(\v2\x1d.umbra.agent.ReadInputRequestR\x05relay\x12@\n" +
-	"\foutput_relay\x18\x14 \x01(\v2\x1d.umbra.agent.ReadInputRequestR\voutputRelay\";\n" +
+	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicasJ\x04\b\t\x10\n" +
+	"J\x04\b\x14\x10\x15\";\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8a\x02\n" +
-	"\x10ReadInputRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
-	"\x04task\x18\x02 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
-	"\vinput_index\x18\x03 \x01(\rR\n" +
-	"inputIndex\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\fR\x04path\x126\n" +
-	"\x17lists_empty_directories\x18\x06 \x01(\bR\x15listsEmptyDirectories\x122\n" +
-	"\x15reads_following_files\x18\a \x01(\bR\x13readsFollowingFiles\"D\n" +
-	"\x11ReadInputResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
-	"\tnext_path\x18\x02 \x01(\fR\bnextPath2\xb1\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress2c\n" +
 	"\fInputService\x12S\n" +
-	"\fLocateInputs\x12 .umbra.agent.LocateInputsRequest\x1a!.umbra.agent.LocateInputsResponse\x12L\n" +
-	"\tReadInput\x12\x1d.umbra.agent.ReadInputRequest\x1a\x1e.umbra.agent.ReadInputResponse0\x01B8Z6github.com/kobalt-orbital/umbra/internal/agent/agentpbb\x06proto3"
+	"\fLocateInputs\x12 .umbra.agent.LocateInputsRequest\x1a!.umbra.agent.LocateInputsResponseB8Z6github.com/kobalt-orbital/umbra/internal/agent/agentpbb\x06proto3"
 
 var (
 	file_agent_agentpb_input_proto_rawDescOnce sync.Once
@@ -520,33 +337,26 @@ func file_agent_agentpb_input_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_input_proto_rawDescData
 }
 
-var file_agent_agentpb_input_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_agent_agentpb_input_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_agent_agentpb_input_proto_goTypes = []any{
 	(*LocateInputsRequest)(nil),  // 0: umbra.agent.LocateInputsRequest
 	(*LocateInputsResponse)(nil), // 1: umbra.agent.LocateInputsResponse
 	(*InputSource)(nil),          // 2: umbra.agent.InputSource
 	(*InputHolder)(nil),          // 3: umbra.agent.InputHolder
-	(*ReadInputRequest)(nil),     // 4: umbra.agent.ReadInputRequest
-	(*ReadInputResponse)(nil),    // 5: umbra.agent.ReadInputResponse
-	(*ledgerpb.TaskKey)(nil),     // 6: umbra.ledger.TaskKey
+	(*ledgerpb.TaskKey)(nil),     // 4: umbra.ledger.TaskKey
 }
 var file_agent_agentpb_input_proto_depIdxs = []int32{
-	6, // 0: umbra.agent.LocateInputsRequest.task:type_name -> umbra.ledger.TaskKey
+	4, // 0: umbra.agent.LocateInputsRequest.task:type_name -> umbra.ledger.TaskKey
 	2, // 1: umbra.agent.LocateInputsResponse.sources:type_name -> umbra.agent.InputSource
 	3, // 2: umbra.agent.InputSource.caches:type_name -> umbra.agent.InputHolder
 	3, // 3: umbra.agent.InputSource.replicas:type_name -> umbra.agent.InputHolder
-	4, // 4: umbra.agent.InputSource.relay:type_name -> umbra.agent.ReadInputRequest
-	4, // 5: umbra.agent.InputSource.output_relay:type_name -> umbra.agent.ReadInputRequest
-	6, // 6: umbra.agent.ReadInputRequest.task:type_name -> umbra.ledger.TaskKey
-	0, // 7: umbra.agent.InputService.LocateInputs:input_type -> umbra.agent.LocateInputsRequest
-	4, // 8: umbra.agent.InputService.ReadInput:input_type -> umbra.agent.ReadInputRequest
-	1, // 9: umbra.agent.InputService.LocateInputs:output_type -> umbra.agent.LocateInputsResponse
-	5, // 10: umbra.agent.InputService.ReadInput:output_type -> umbra.agent.ReadInputResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0, // 4: umbra.agent.InputService.LocateInputs:input_type -> umbra.agent.LocateInputsRequest
+	1, // 5: umbra.agent.InputService.LocateInputs:output_type -> umbra.agent.LocateInputsResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_input_proto_init() }
@@ -560,7 +370,7 @@ func file_agent_agentpb_input_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_input_proto_rawDesc), len(file_agent_agentpb_input_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

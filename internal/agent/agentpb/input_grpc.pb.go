@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	InputService_LocateInputs_FullMethodName = "/umbra.agent.InputService/LocateInputs"
-	InputService_ReadInput_FullMethodName    = "/umbra.agent.InputService/ReadInput"
 )
 
 // InputServiceClient is the client API for InputService service.
@@ -31,8 +30,6 @@ const (
 // in another shard than the task. Any server answers.
 type InputServiceClient interface {
 	LocateInputs(ctx context.Context, in *LocateInputsRequest, opts ...grpc.CallOption) (*LocateInputsResponse, error)
-	// ReadInput relays an artifact to an agent of 0.1.0, or from one, during an upgrade.
-	ReadInput(ctx context.Context, in *ReadInputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadInputResponse], error)
 }
 
 type inputServiceClient struct {
@@ -53,25 +50,6 @@ func (c *inputServiceClient) LocateInputs(ctx context.Context, in *LocateInputsR
 	return out, nil
 }
 
-func (c *inputServiceClient) ReadInput(ctx context.Context, in *ReadInputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadInputResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &InputService_ServiceDesc.Streams[0], InputService_ReadInput_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadInputRequest, ReadInputResponse]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type InputService_ReadInputClient = grpc.ServerStreamingClient[ReadInputResponse]
-
 // InputServiceServer is the server API for InputService service.
 // All implementations must embed UnimplementedInputServiceServer
 // for forward compatibility.
@@ -80,8 +58,6 @@ type InputService_ReadInputClient = grpc.ServerStreamingClient[ReadInputResponse
 // in another shard than the task. Any server answers.
 type InputServiceServer interface {
 	LocateInputs(context.Context, *LocateInputsRequest) (*LocateInputsResponse, error)
-	// ReadInput relays an artifact to an agent of 0.1.0, or from one, during an upgrade.
-	ReadInput(*ReadInputRequest, grpc.ServerStreamingServer[ReadInputResponse]) error
 	mustEmbedUnimplementedInputServiceServer()
 }
 
@@ -94,9 +70,6 @@ type UnimplementedInputServiceServer struct{}
 
 func (UnimplementedInputServiceServer) LocateInputs(context.Context, *LocateInputsRequest) (*LocateInputsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateInputs not implemented")
-}
-func (UnimplementedInputServiceServer) ReadInput(*ReadInputRequest, grpc.ServerStreamingServer[ReadInputResponse]) error {
-	return status.Error(codes.Unimplemented, "method ReadInput not implemented")
 }
 func (UnimplementedInputServiceServer) mustEmbedUnimplementedInputServiceServer() {}
 func (UnimplementedInputServiceServer) testEmbeddedByValue()                      {}
@@ -137,17 +110,6 @@ func _InputService_LocateInputs_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
-func _InputService_ReadInput_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadInputRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(InputServiceServer).ReadInput(m, &grpc.GenericServerStream[ReadInputRequest, ReadInputResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type InputService_ReadInputServer = grpc.ServerStreamingServer[ReadInputResponse]
-
 // InputService_ServiceDesc is the grpc.ServiceDesc for InputService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,12 +122,6 @@ var InputService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _InputService_LocateInputs_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "ReadInput",
-			Handler:       _InputService_ReadInput_Handler,
-			ServerStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "agent/agentpb/input.proto",
 }

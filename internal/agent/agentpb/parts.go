@@ -12,7 +12,7 @@ const maxPartObjects = 2048
 // maxPartTaskBytes is the size at which a part takes no more tasks.
 const maxPartTaskBytes = 4 << 20
 
-// SplitTasks moves the tasks of each large update into partial updates that precede it. The agent must have set JoinsTasks.
+// SplitTasks moves the tasks of each large update into partial updates that precede it.
 func SplitTasks(updates []*ScheduleUpdate) []*ScheduleUpdate {
 	parts := make([]*ScheduleUpdate, 0, len(updates))
 	for _, update := range updates {

@@ -11,7 +11,7 @@ type unpackingRequest struct {
 	reportNumber uint64
 	// reportAt is the earliest time of the next report.
 	reportAt int64
-	// isUnsupported is set if the shard reserves no such storage, because it or the task is of an earlier release.
+	// isUnsupported is set if the shard reserves no such storage, because the task is of an earlier release.
 	isUnsupported bool
 }
 
@@ -43,9 +43,9 @@ func (c *Cell) reportUnpacking(j *job) {
 }
 
 // applyUnpackingRefusal reports whether refusal lets the instance that sent the report with number unpack without a
-// reservation. A leader of 0.1.0 refuses an unknown report with WRONG_STATE. After any other refusal the report is repeated.
+// reservation. After any other refusal the report is repeated.
 func (c *Cell) applyUnpackingRefusal(number uint64, refusal ledgerpb.Refusal) bool {
-	if refusal != ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND && refusal != ledgerpb.Refusal_REFUSAL_WRONG_STATE {
+	if refusal != ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND {
 		return false
 	}
 	for _, j := range c.jobs.all {

@@ -8,7 +8,7 @@ import (
 
 func TestInstanceUnpacksWithoutAReservationOnlyUnderAnEarlierRelease(t *testing.T) {
 	for refusal, expected := range map[pb.Refusal]bool{
-		pb.Refusal_REFUSAL_UNKNOWN_COMMAND: true, pb.Refusal_REFUSAL_WRONG_STATE: true,
+		pb.Refusal_REFUSAL_UNKNOWN_COMMAND: true, pb.Refusal_REFUSAL_WRONG_STATE: false,
 		pb.Refusal_REFUSAL_STALE_EPOCH: false, pb.Refusal_REFUSAL_EXHAUSTED: false, pb.Refusal_REFUSAL_INTERNAL: false,
 	} {
 		task := newTask(1, 100*watt, hour)

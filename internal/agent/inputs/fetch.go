@@ -42,8 +42,6 @@ type Network interface {
 	// OpenCache opens what [Cache.OpenForPeer] returns for key on the cell.
 	OpenCache(ctx context.Context, cell *agentpb.InputHolder, key string) (Tree, error)
 	OpenReplica(ctx context.Context, cell *agentpb.InputHolder, source *agentpb.InputSource) (Tree, error)
-	// OpenRelay reads a source that has a relay or an output relay through a server.
-	OpenRelay(ctx context.Context, source *agentpb.InputSource) Tree
 	// PaceReception blocks until the cell's heat allows byteCount received bytes.
 	PaceReception(ctx context.Context, byteCount int) error
 }
@@ -76,17 +74,10 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 		return s.network.PaceReception(ctx, byteCount)
 	}
 	var failures []error
-	hasAllFiles := false
 	copyFrom := func(onRead func(int) error, open func() (Tree, error)) bool {
 		tree, err := open()
 		if err == nil {
-			if hasAllFiles {
-				err = copyEmptyDirectories(tree, source, e.directory)
-			} else {
-				err = copyContent(tree, source, e.directory, e.copiedPaths, onRead)
-				// That error follows the last file. Another pass would cost a round trip for each.
-				hasAllFiles = errors.Is(err, checkpoint.ErrNoDirectoryList)
-			}
+			err = copyContent(tree, source, e.directory, e.copiedPaths, onRead)
 			tree.Close()
 		}
 		failures = append(failures, err)
@@ -107,9 +98,6 @@ func (s *Staging) fetchContent(ctx context.Context, e *entry, key string, source
 		if copyFrom(countReceived, func() (Tree, error) { return s.network.OpenReplica(ctx, cell, source) }) {
 			return nil
 		}
-	}
-	if (source.Relay != nil || source.OutputRelay != nil) && copyFrom(countReceived, func() (Tree, error) { return s.network.OpenRelay(ctx, source), nil }) {
-		return nil
 	}
 	if fileErr, isLocal := errors.AsType[*os.PathError](failures[len(failures)-1]); isLocal {
 		return fileErr
@@ -154,10 +142,6 @@ func copyEmptyDirectories(tree Tree, source *agentpb.InputSource, directory stri
 	defer root.Close()
 	parent := source.Path
 	names, err := tree.ListEmptyDirectories()
-	// Only a server of an earlier release offers no relay for such a holder.
-	if errors.Is(err, checkpoint.ErrNoDirectoryList) && source.OutputRelay == nil {
-		err = nil
-	}
 	for _, name := range append(names, parent) {
 		if err == nil && strings.HasPrefix(name+"/", parent+"/") {
 			err = createDirectories(root, name)

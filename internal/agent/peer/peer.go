@@ -53,6 +53,9 @@ func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (ne
 		if route, err = readPreface(connection); err != nil {
 			return err
 		}
+		if err := pki.CheckProtocol(connection.ConnectionState()); err != nil {
+			return err
+		}
 		identity, _ := pki.GetPeerIdentity(connection.ConnectionState())
 		if isServer := identity.Role == pki.RoleServer; route.SourceCell == "" && isServer || identity.HasCell(route.SourceCell) {
 			return nil

@@ -30,8 +30,6 @@ import (
 )
 
 const (
-	// Protocol is the ALPN name.
-	Protocol = "umbra-framed"
 	// MaxMessageBytes bounds a message in each direction.
 	MaxMessageBytes = 64 << 20
 

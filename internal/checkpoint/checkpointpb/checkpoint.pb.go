@@ -605,11 +605,9 @@ type Hello struct {
 	// For a check: the manifest of a process image.
 	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`
 	// For a measurement: the artifact is unpacked as a container image, and not as a directory.
-	IsImage bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
-	// The dialer knows the frames of compression. This is not in the Offer, which a hop of 0.1.0 forwards as it is.
-	SupportsCompression bool `protobuf:"varint,9,opt,name=supports_compression,json=supportsCompression,proto3" json:"supports_compression,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	IsImage       bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -715,13 +713,6 @@ func (x *Hello) GetImageRequirements() []byte {
 func (x *Hello) GetIsImage() bool {
 	if x != nil {
 		return x.IsImage
-	}
-	return false
-}
-
-func (x *Hello) GetSupportsCompression() bool {
-	if x != nil {
-		return x.SupportsCompression
 	}
 	return false
 }
@@ -848,9 +839,7 @@ type Query struct {
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Hash the whole file. Empty data frames show progress through the content before offset.
 	IncludeSha256 bool `protobuf:"varint,3,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
-	// Precede each data frame with its checksum. An older holder ignores it.
-	IncludeFrameChecksums bool `protobuf:"varint,4,opt,name=include_frame_checksums,json=includeFrameChecksums,proto3" json:"include_frame_checksums,omitempty"`
-	// List empty directories in place of files. An older holder ignores it.
+	// List empty directories in place of files.
 	ListsEmptyDirectories bool `protobuf:"varint,5,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -903,13 +892,6 @@ func (x *Query) GetOffset() int64 {
 func (x *Query) GetIncludeSha256() bool {
 	if x != nil {
 		return x.IncludeSha256
-	}
-	return false
-}
-
-func (x *Query) GetIncludeFrameChecksums() bool {
-	if x != nil {
-		return x.IncludeFrameChecksums
 	}
 	return false
 }
@@ -983,15 +965,13 @@ type Reply struct {
 	// For a complete upload: the version, and the receipts of the cell and its chain.
 	Tree     *TreeHeader `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
 	Receipts []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// For a query with include_sha256. Release 0.1.0 omits it.
+	// For a query with include_sha256.
 	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// For a measurement, as in Measurement.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	IsMeasuring   bool  `protobuf:"varint,151,opt,name=is_measuring,json=isMeasuring,proto3" json:"is_measuring,omitempty"`
-	// The holder has understood Query.lists_empty_directories.
-	ListsEmptyDirectories bool `protobuf:"varint,152,opt,name=lists_empty_directories,json=listsEmptyDirectories,proto3" json:"lists_empty_directories,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1069,13 +1049,6 @@ func (x *Reply) GetUnpackedBytes() int64 {
 func (x *Reply) GetIsMeasuring() bool {
 	if x != nil {
 		return x.IsMeasuring
-	}
-	return false
-}
-
-func (x *Reply) GetListsEmptyDirectories() bool {
-	if x != nil {
-		return x.ListsEmptyDirectories
 	}
 	return false
 }
@@ -1357,7 +1330,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xbd\x03\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\x90\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1372,8 +1345,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"capability\x18\x14 \x01(\fR\n" +
 	"capability\x12-\n" +
 	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x12\x19\n" +
-	"\bis_image\x18\x1f \x01(\bR\aisImage\x121\n" +
-	"\x14supports_compression\x18\t \x01(\bR\x13supportsCompression\"4\n" +
+	"\bis_image\x18\x1f \x01(\bR\aisImageJ\x04\b\t\x10\n" +
+	"\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"r\n" +
@@ -1381,16 +1354,15 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
 	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
-	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\xca\x01\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\x98\x01\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12%\n" +
 	"\x0einclude_sha256\x18\x03 \x01(\bR\rincludeSha256\x126\n" +
-	"\x17include_frame_checksums\x18\x04 \x01(\bR\x15includeFrameChecksums\x126\n" +
-	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectories\"f\n" +
+	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectoriesJ\x04\b\x04\x10\x05\"f\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
-	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xe5\x02\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xb4\x02\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
@@ -1398,8 +1370,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12\"\n" +
-	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuring\x127\n" +
-	"\x17lists_empty_directories\x18\x98\x01 \x01(\bR\x15listsEmptyDirectories\"i\n" +
+	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuringJ\x06\b\x98\x01\x10\x99\x01\"i\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +

@@ -23,7 +23,7 @@ import (
 
 const (
 	// FormatVersion is the newest version of the stored directory.
-	FormatVersion = 3
+	FormatVersion = 4
 	// FileName is the file of a server's credentials directory that holds its copy.
 	FileName = "directory.json"
 	// MaxShards is the largest number of shards.
@@ -66,7 +66,7 @@ func (d Directory) Save(credentialsDirectory string) error {
 // Validate checks the references between the directory's parts.
 func (d Directory) Validate() error {
 	switch {
-	case d.FormatVersion < releasedFormatVersion || d.FormatVersion > FormatVersion:
+	case d.FormatVersion < 1 || d.FormatVersion > FormatVersion:
 		return fmt.Errorf("format_version is %d, expected 1 to %d", d.FormatVersion, FormatVersion)
 	case int(d.SigningAuthority) >= len(d.Authorities):
 		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
@@ -194,28 +194,26 @@ func GenerateAuthority() (*directorypb.Authority, error) {
 	return &directorypb.Authority{CertificatePem: string(certificatePEM), KeyPem: string(keyPEM)}, err
 }
 
-// releasedFormatVersion is the version of a cluster that may have a server of release 0.1.0.
-const releasedFormatVersion = 1
+const (
+	// sealingFormatVersion is the first version with SealingKeys.
+	sealingFormatVersion = 2
+	// timedFormatVersion is the first version with the times of platform moves, and with generations that follow the clock after a restore.
+	timedFormatVersion = 3
+)
 
-// IsUpgraded reports whether every server knows the records and formats that followed release 0.1.0.
-// It stays true, because a server of that release refuses such a directory.
-func (d Directory) IsUpgraded() bool { return d.FormatVersion > releasedFormatVersion }
-
-// HasVersion3 reports whether every server knows the records and formats of version 3.
-// It stays true, because a server that knows only version 2 refuses such a directory.
-func (d Directory) HasVersion3() bool { return d.FormatVersion >= 3 }
+func (d Directory) needsSealingKeys() bool { return d.FormatVersion >= sealingFormatVersion }
 
 // Upgrade raises a directory that is being edited to version, unless it has a later one.
 func (d Directory) Upgrade(version uint32) {
 	d.FormatVersion = max(d.FormatVersion, version)
-	if d.IsUpgraded() && len(d.SealingKeys) == 0 {
+	if d.needsSealingKeys() && len(d.SealingKeys) == 0 {
 		d.SealingKeys = [][]byte{seal.GenerateKey()}
 	}
 }
 
 func (d Directory) validateSealingKeys() error {
-	if d.IsUpgraded() != (len(d.SealingKeys) > 0) {
-		return fmt.Errorf("format_version is %d with %d sealing_keys, expected keys from version %d on", d.FormatVersion, len(d.SealingKeys), releasedFormatVersion+1)
+	if d.needsSealingKeys() != (len(d.SealingKeys) > 0) {
+		return fmt.Errorf("format_version is %d with %d sealing_keys, expected keys from version %d on", d.FormatVersion, len(d.SealingKeys), sealingFormatVersion)
 	}
 	for index, key := range d.SealingKeys {
 		if len(key) != seal.KeyBytes {

@@ -51,7 +51,7 @@ func (d Directory) MayLackChangesAt(changeTime time.Time) bool {
 // KeepUntimedAssignments keeps any agent from reverting the assignments that servers without version 3 may have made since backedUp.
 // d is being edited for a restore from a surviving copy.
 func (d Directory) KeepUntimedAssignments(backedUp Directory, now time.Time) {
-	if backedUp.HasVersion3() || !d.HasVersion3() {
+	if backedUp.FormatVersion >= timedFormatVersion || d.FormatVersion < timedFormatVersion {
 		return
 	}
 	for platform, owner := range d.Platforms {

@@ -39,8 +39,7 @@ func (d Directory) GetGeneration(node pki.Identity) uint64 {
 // backup may have reached any of d's revisions, so in a restored cluster only the clock exceeds its generations.
 func (d Directory) RevokeNode(node pki.Identity, now time.Time) {
 	generation := max(d.Revision, d.RevokedNodes[minGenerationKey]+1, d.RevokedNodes[node.String()]+1)
-	// A server of an earlier release would readmit the node with the revision as its generation.
-	if d.RevokedNodes[minGenerationKey] != 0 || d.Revision > restoreRevisionGap && d.HasVersion3() {
+	if d.RevokedNodes[minGenerationKey] != 0 || d.Revision > restoreRevisionGap {
 		generation = max(generation, uint64(now.UnixMicro()))
 	}
 	d.RevokedNodes[node.String()] = generation

@@ -51,7 +51,7 @@ func (d Directory) ReplaceTokenKey() {
 	d.FirstTokenKey, d.RetiringTokenKey = d.findFirstTokenKey(), d.DeriveTokenPublicKey()
 	d.TokenKeyGeneration++
 	rand.Read(d.TokenKeySeed)
-	if d.IsUpgraded() {
+	if d.needsSealingKeys() {
 		d.SealingKeys = append(d.SealingKeys, seal.GenerateKey())
 	}
 }

@@ -145,6 +145,8 @@ func (c *Credentials) NewClientConfig(verifier Verifier) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ServerName: NodeServerName,
+		// A server of another protocol version selects h2, so the handshake reaches CheckProtocol.
+		NextProtos: []string{NodeProtocol, "h2"},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.current.Load().certificate, nil
 		},
@@ -152,16 +154,21 @@ func (c *Credentials) NewClientConfig(verifier Verifier) *tls.Config {
 		// and verifies the chain against the current authorities.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return c.current.Load().verifyPeer(state, verifier)
+			if err := c.current.Load().verifyPeer(state, verifier); err != nil || c.Identity().Role == RoleHardware {
+				return err
+			}
+			return CheckProtocol(state)
 		},
 	}
 }
 
 // NewServerConfig returns a configuration for a listener that admits only nodes that verifier accepts.
+// The listener calls CheckProtocol after the handshake.
 func (c *Credentials) NewServerConfig(verifier Verifier) *tls.Config {
 	config := c.newAnonymousServerConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.SessionTicketsDisabled = true
+	config.NextProtos = []string{NodeProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		return c.current.Load().verifyPeer(state, verifier)
 	}

@@ -91,7 +91,7 @@ func TestHandshakeChecksAuthorityAndIdentity(t *testing.T) {
 		{"agent in place of a server", NewJoinConfig(authority.certificatePEM), agent.NewPublicServerConfig(func([]string) string { return "h2" }), "expected a role in [server]"},
 		{"client with the wrong role", agent.NewClientConfig(anyNode), server.NewServerConfig(ExpectRole(RoleServer)), "peer is agent/agent-0"},
 		{"foreign server", agent.NewClientConfig(anyNode), foreign.NewServerConfig(anyNode), "unknown authority"},
-		{"foreign client", foreign.NewClientConfig(anyNode), server.NewPublicServerConfig(func([]string) string { return "h2" }), "unknown authority"},
+		{"foreign client", foreign.NewClientConfig(anyNode), server.NewPublicServerConfig(func([]string) string { return NodeProtocol }), "unknown authority"},
 		{"revoked client", agent.NewClientConfig(anyNode), revoking.NewServerConfig(anyNode), "revoked"},
 		{"expired client", expired.NewClientConfig(anyNode), server.NewServerConfig(anyNode), "expired"},
 		{"client without a certificate", NewJoinConfig(authority.certificatePEM), server.NewServerConfig(anyNode), "certificate"},

@@ -35,7 +35,7 @@ func (c storedCluster) checkPipelineFinishes() {
 
 // adoptSealingKeys gives the stopped server the keys of stored, which encrypted the stored env values.
 func (c storedCluster) adoptSealingKeys(stored directory.Directory) {
-	if !stored.IsUpgraded() {
+	if len(stored.SealingKeys) == 0 {
 		return
 	}
 	current, err := directory.Load(c.getServerCredentialsDirectory())

@@ -20,7 +20,7 @@ func (c *cell) start() {
 	platform := scenario.FormatPlatformName(c.platformIndex)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
 		Cell: c.name, Platform: platform,
-		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes, SupportsRecoveryPoints: true, ConfirmsStops: true, ProtocolVersion: ledger.AgentProtocol},
+		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes},
 	}}})
 	update := schedule.MakeFullUpdate(r.state.Cell(c.name), r.state.Sequence())
 	update.Flags = r.flags.MakeFlags(platform)

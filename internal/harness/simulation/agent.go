@@ -107,7 +107,7 @@ func (a *agent) openSession(target, relay *server) {
 	a.session = s
 	s.send(&agentpb.SessionRequest{Shard: uint32(c.shard.id), Registrations: []*ledgerpb.Registration{{
 		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
-		Agent: &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes, SupportsRecoveryPoints: true, ConfirmsStops: true},
+		Agent: &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes},
 	}}})
 }
 

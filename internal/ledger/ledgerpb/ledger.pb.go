@@ -3613,14 +3613,8 @@ type Agent struct {
 	// Nil if the agent runs no job in process mode. engine_unavailable then says why.
 	Engine            *Engine `protobuf:"bytes,70,opt,name=engine,proto3" json:"engine,omitempty"`
 	EngineUnavailable string  `protobuf:"bytes,71,opt,name=engine_unavailable,json=engineUnavailable,proto3" json:"engine_unavailable,omitempty"`
-	// An agent of release 0.1.0 would resume a job from Task.checkpoint in spite of a later point.
-	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
-	// The agent answers Task.pending_stop.
-	ConfirmsStops bool `protobuf:"varint,110,opt,name=confirms_stops,json=confirmsStops,proto3" json:"confirms_stops,omitempty"`
-	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
-	ProtocolVersion uint32 `protobuf:"varint,90,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
@@ -3714,27 +3708,6 @@ func (x *Agent) GetEngineUnavailable() string {
 		return x.EngineUnavailable
 	}
 	return ""
-}
-
-func (x *Agent) GetSupportsRecoveryPoints() bool {
-	if x != nil {
-		return x.SupportsRecoveryPoints
-	}
-	return false
-}
-
-func (x *Agent) GetConfirmsStops() bool {
-	if x != nil {
-		return x.ConfirmsStops
-	}
-	return false
-}
-
-func (x *Agent) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
 }
 
 // Telemetry is the last publication for a cell, without its forecast.
@@ -4925,7 +4898,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd6\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xdc\x02\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4936,10 +4909,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
 	"sensorLost\x12,\n" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
-	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
-	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12%\n" +
-	"\x0econfirms_stops\x18n \x01(\bR\rconfirmsStops\x12)\n" +
-	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersionJ\x04\bd\x10e\"\xe6\a\n" +
+	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailableJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\xe6\a\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

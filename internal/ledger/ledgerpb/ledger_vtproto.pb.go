@@ -3140,25 +3140,6 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConfirmsStops {
-		i--
-		if m.ConfirmsStops {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.ProtocolVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.EngineUnavailable) > 0 {
 		i -= len(m.EngineUnavailable)
 		copy(dAtA[i:], m.EngineUnavailable)
@@ -3179,18 +3160,6 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.SupportsRecoveryPoints {
-		i--
-		if m.SupportsRecoveryPoints {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.SensorLost {
 		i--
@@ -5147,9 +5116,6 @@ func (m *Agent) SizeVT() (n int) {
 	if m.SensorLost {
 		n += 2
 	}
-	if m.SupportsRecoveryPoints {
-		n += 3
-	}
 	if m.Engine != nil {
 		l = m.Engine.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5157,12 +5123,6 @@ func (m *Agent) SizeVT() (n int) {
 	l = len(m.EngineUnavailable)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ProtocolVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
-	}
-	if m.ConfirmsStops {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13793,26 +13753,6 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SensorLost = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupportsRecoveryPoints", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SupportsRecoveryPoints = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Engine", wireType)
@@ -13881,45 +13821,6 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EngineUnavailable = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
-			}
-			m.ProtocolVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProtocolVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsStops", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ConfirmsStops = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

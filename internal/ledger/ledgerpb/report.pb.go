@@ -626,7 +626,7 @@ func (x *DiskReport) GetFault() string {
 
 // UnpackingReport asks to raise Spec.unpacked_bytes for an instance that has not started. The planner does so, and fences the
 // instance if its cell lacks that storage. REFUSAL_UNKNOWN_COMMAND means that the instance may unpack without a
-// reservation, because the shard is being upgraded or an earlier release has admitted the task.
+// reservation, because an earlier release has admitted the task.
 type UnpackingReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`

@@ -24,10 +24,6 @@ var EmptyResult = &ledgerpb.Result{}
 
 // Committer applies transactions, and keeps their changes until the shard takes them.
 type Committer struct {
-	// HasVersion3 reports whether the cluster's directory has version 3, as it does by default. Replicas
-	// learn that at different times, so it may decide what a leader writes, and never how a record is applied.
-	HasVersion3 func() bool
-
 	// Audit and CallRecord belong to the command in progress, until its first transaction takes them.
 	Audit      *ledgerpb.AuditRecord
 	CallRecord []*ledgerpb.Setting
@@ -43,7 +39,7 @@ type Committer struct {
 
 // NewCommitter returns a committer that calls complete before it applies a transaction to state, and observe afterwards.
 func NewCommitter(state *ledger.State, complete func(*ledgerpb.Transaction), observe func(*ledger.Change)) *Committer {
-	return &Committer{HasVersion3: func() bool { return true }, state: state, complete: complete, observe: observe}
+	return &Committer{state: state, complete: complete, observe: observe}
 }
 
 // NewTransaction returns the ledger's next transaction, with the given tasks.

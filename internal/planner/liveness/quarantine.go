@@ -177,9 +177,6 @@ func (m *Monitor) RecordCopyFailure(now int64, reporter, failedCell string, task
 		// A cell judges its own disk by probes.
 	case !ledger.IsQuarantined(cell.Record):
 		failed := m.state.Cell(failedCell)
-		if failed != nil && failed.Record.Agent.GetProtocolVersion() < cell.Record.Agent.GetProtocolVersion() {
-			return // An agent of 0.1.0 reports a later format as damaged data.
-		}
 		m.recordFailure(now, failedCell, activityReceive, reporter)
 		if failed != nil && ledger.IsSchedulable(failed.Record) {
 			m.recordFailure(now, reporter, activitySend, failedCell)

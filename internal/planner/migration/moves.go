@@ -134,8 +134,7 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 // mayShortenChain reports whether the task's move may end with a copy on receiver alone, which may
 // be empty. A failing cell may die at any moment, so a job may leave first and get further copies afterwards.
 func (m *Manager) mayShortenChain(task *ledgerpb.Task, receiver string) bool {
-	return receiver != "" && m.isFailing(task.Cell) && m.replicas.SupportsRecoveryPoints(task.Cell) && m.replicas.SupportsRecoveryPoints(receiver) &&
-		m.replicas.HasStorageForPoints(task, receiver)
+	return receiver != "" && m.isFailing(task.Cell) && m.replicas.HasStorageForPoints(task, receiver)
 }
 
 func (m *Manager) isFailing(cellName string) bool {
@@ -150,7 +149,7 @@ func (m *Manager) mustSkipStaging(task *ledgerpb.Task) bool {
 // mustShareStorage returns the SharesStorage of the task's new move: whether its target lacks the storage to unpack and receive at once.
 func (m *Manager) mustShareStorage(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
 	name := task.Move.Target
-	if name == "" || !m.state.CanShareStorage(task, name) {
+	if name == "" || !ledger.CanShareStorage(task) {
 		return false
 	}
 	requirement := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: ledger.GetUnpackedStorage(task, name)}}

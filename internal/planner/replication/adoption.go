@@ -18,13 +18,12 @@ import (
 // one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
 
 // adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
-// It omits each task whose outcome awaits the upgrade.
 func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
 	if err := m.repeatUpdates(now); err != nil {
 		return err
 	}
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
-		if task := m.findListedTask(setting); task != nil && (m.committer.HasVersion3() || !m.hasUnadoptedOutcome(setting)) {
+		if task := m.findListedTask(setting); task != nil {
 			listed := decodeListedVersions(setting)
 			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, m.listHeldVersions(task, listed), report)); err != nil {
 				return err
@@ -62,7 +61,7 @@ func (m *Manager) findListedTask(setting *ledgerpb.Setting) *ledgerpb.Task {
 	return m.state.Task(id)
 }
 
-// hasUnadoptedOutcome reports whether setting lists the outcome of a live task, which can adopt it only with version 3.
+// hasUnadoptedOutcome reports whether setting lists the outcome of a live task.
 // A directory that was restored from the backup alone has the backup's version until every server has started.
 func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	task := m.findListedTask(setting)
@@ -269,7 +268,7 @@ func (m *Manager) countMissingDisks(includesReplaced bool) (count uint64) {
 // canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.
 // A point must list the outputs that it adds, and an inventory has only their count.
 func (m *Manager) canBePoint(version *ledgerpb.ListedVersion, checkpoint *ledgerpb.Checkpoint) bool {
-	return m.committer.HasVersion3() && version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount()
+	return version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount()
 }
 
 // adoptCheckpoint makes version the checkpoint of task, a new record, and the content of object, a mutable record.

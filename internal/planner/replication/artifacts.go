@@ -33,7 +33,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 	case *ledgerpb.ArtifactCommand_Commit:
 		if old.Content != nil {
 			// An artifact of an earlier release gets its size from a later commit of the same content.
-			if old.UnpackedBytes > 0 || kind.Commit.UnpackedBytes == 0 || !proto.Equal(old.Content, kind.Commit.Content) || !m.committer.HasVersion3() {
+			if old.UnpackedBytes > 0 || kind.Commit.UnpackedBytes == 0 || !proto.Equal(old.Content, kind.Commit.Content) {
 				return &ledgerpb.Result{Object: old}
 			}
 			object.UnpackedBytes = kind.Commit.UnpackedBytes
@@ -45,9 +45,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		object.ExpiresAt = now + m.getObjectRetention()
-		if m.committer.HasVersion3() {
-			object.UnpackedBytes = kind.Commit.UnpackedBytes
-		}
+		object.UnpackedBytes = kind.Commit.UnpackedBytes
 	case *ledgerpb.ArtifactCommand_PinUntil:
 		if old.Content == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
@@ -88,9 +86,9 @@ func (m *Manager) replaceUploadReplicas(now int64, old *ledgerpb.Object) {
 }
 
 // getPinExpiry returns until when the artifact is pinned. PinnedUntil is a deadline in another shard's time, so
-// only an unpin, which follows a scan of the unfinished tasks, ends the pin. A server of 0.1.0 sends none.
+// only an unpin, which follows a scan of the unfinished tasks, ends the pin.
 func (m *Manager) getPinExpiry(artifact *ledgerpb.Object) int64 {
-	if artifact.PinnedUntil != 0 && m.IsUpgraded() {
+	if artifact.PinnedUntil != 0 {
 		return timeline.Forever
 	}
 	return artifact.PinnedUntil

@@ -156,7 +156,7 @@ func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *led
 		}
 	}
 	m.DesignateReplica(object, cell)
-	m.chooseResumePoint(transaction.Time, task, object, cell)
+	m.chooseResumePoint(transaction.Time, task, object)
 	m.claimStorage(transaction.Time, object, task)
 	if !ledger.HasData(object.Content) {
 		m.addMissingReplicas(transaction.Time, object, task, task.Cell)
@@ -179,9 +179,7 @@ func (m *Manager) retireObject(now int64, object *ledgerpb.Object, task *ledgerp
 		return
 	}
 	object.ExpiresAt = now + m.getObjectRetention()
-	if m.committer.HasVersion3() {
-		object.TaskFinishedAt = now
-	}
+	object.TaskFinishedAt = now
 	if object.Content == nil {
 		object.ReservedBytes = 0
 		return

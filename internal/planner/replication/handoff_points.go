@@ -21,10 +21,10 @@ func findHandoffPoint(task *ledgerpb.Task) *ledgerpb.Checkpoint {
 }
 
 // acknowledgeHandoffPoint makes the last point of task, a new record, its checkpoint, if that point ended a move
-// and now has the required copies. object is a mutable record. A server without version 3 would refuse the change.
+// and now has the required copies. object is a mutable record.
 func (m *Manager) acknowledgeHandoffPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object) {
 	point := ledger.GetResumePoint(task)
-	if !point.GetIsHandoff() || task.Move != nil || !m.committer.HasVersion3() {
+	if !point.GetIsHandoff() || task.Move != nil {
 		return
 	}
 	holders := m.listPointHolders(object, point.Content, ledgerpb.Liveness_LIVENESS_CONNECTED)

@@ -39,7 +39,7 @@ func (m *Manager) CanRestore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 	}
 	object := m.state.Object(task.Id)
 	if points := ledger.GetPoints(task); len(points) > 0 && !ledger.IsStarted(task) {
-		return !m.state.IsReconciling() && m.SupportsRecoveryPoints(cell.Name) && m.isPointAvailable(object, points[len(points)-1])
+		return !m.state.IsReconciling() && m.isPointAvailable(object, points[len(points)-1])
 	}
 	return !m.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || m.hasConnectedHolder(object))
 }
@@ -112,11 +112,6 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	platformCount := uint64(len(m.platforms))
 	offset := m.hashPlacement(object, task, holders)
 	firstIndex := m.chooseFirstPlatform(offset, holders)
-	// An agent of an earlier release may not know the format in which the first holder has stored a program's files.
-	var sourceProtocol uint32
-	if len(holders) > 0 && object.Name == "" {
-		sourceProtocol = m.state.Cell(holders[0]).Record.Agent.GetProtocolVersion()
-	}
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
 		cost := m.computePlatformCost(platform, task, holders)
@@ -134,7 +129,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 				continue
 			}
 			cellCost := cost + costPenalized*int(min(max(0, m.penalizedUntil[name]-now), penaltyDuration))
-			if hasConflict || cell.Record.Agent.GetProtocolVersion() < sourceProtocol {
+			if hasConflict {
 				cellCost += costPenalized
 			}
 			if best == nil || cellCost < bestCost {

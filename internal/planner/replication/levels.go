@@ -90,7 +90,7 @@ func applySavePlan(task *ledgerpb.Task, plan savePlan) {
 
 // mayTakePoints reports whether the task's job has a state that its agent can save at any time.
 func (m *Manager) mayTakePoints(task *ledgerpb.Task) bool {
-	return task.Spec.StateBytes > 0 && ledger.CanSaveAtAnyTime(task) && m.SupportsRecoveryPoints(task.Cell)
+	return task.Spec.StateBytes > 0 && ledger.CanSaveAtAnyTime(task)
 }
 
 func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePlan {

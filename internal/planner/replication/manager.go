@@ -24,9 +24,6 @@ type Planner interface {
 
 // Manager keeps each object's replicas as they should be.
 type Manager struct {
-	// IsUpgraded reports whether every server knows recovery points.
-	IsUpgraded func() bool
-
 	state     *ledger.State
 	committer *commit.Committer
 	planner   Planner
@@ -55,7 +52,7 @@ type Manager struct {
 // NewManager returns a manager that has observed no record.
 func NewManager(state *ledger.State, committer *commit.Committer, planner Planner) *Manager {
 	return &Manager{
-		state: state, committer: committer, planner: planner, IsUpgraded: func() bool { return true }, repairs: newRepairQueue(),
+		state: state, committer: committer, planner: planner, repairs: newRepairQueue(),
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
 		consumerCounts: map[uint64]int{}, lossDeadlines: map[uint64]int64{},
 	}

@@ -167,10 +167,8 @@ func (m *Manager) repeatCancellation(now int64, old *ledgerpb.Task, report *umbr
 		return nil
 	}
 	task := lifecycle.CopyTask(old)
-	if m.IsUpgraded() {
-		ledger.SetAmendment(task, notice.FinalAmendment)
-		task.RequeueCount = max(task.RequeueCount, notice.RequeueCount)
-	}
+	ledger.SetAmendment(task, notice.FinalAmendment)
+	task.RequeueCount = max(task.RequeueCount, notice.RequeueCount)
 	finishByNotice(now, task, notice)
 	report.EndedTasks = append(report.EndedTasks, toTaskName(task))
 	transaction := m.committer.NewTransaction(now, task)

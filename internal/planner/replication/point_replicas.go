@@ -73,7 +73,7 @@ func (m *Manager) choosePartner(now int64, object *ledgerpb.Object, task *ledger
 		partner = m.findBestPartner(object, task)
 		if partner == nil || !m.isPlannedPlatform(task, partner.Cell) {
 			cell := m.ChooseHolder(now, object, task, []string{task.Cell})
-			if cell != nil && m.isPlannedPlatform(task, cell.Name) && m.SupportsRecoveryPoints(cell.Name) && !m.IsPenalized(now, cell.Name) {
+			if cell != nil && m.isPlannedPlatform(task, cell.Name) && !m.IsPenalized(now, cell.Name) {
 				partner = m.DesignateReplica(object, cell.Record)
 			}
 		}
@@ -90,7 +90,7 @@ func (m *Manager) isPlannedPlatform(task *ledgerpb.Task, partnerCell string) boo
 // findBestPartner returns the best partner among the active replicas, or nil.
 func (m *Manager) findBestPartner(object *ledgerpb.Object, task *ledgerpb.Task) (best *ledgerpb.Replica) {
 	for _, replica := range object.Replicas {
-		if isOwnReplica(task, replica) || replica.Retiring || !m.SupportsRecoveryPoints(replica.Cell) {
+		if isOwnReplica(task, replica) || replica.Retiring {
 			continue
 		}
 		if best == nil || cmp.Or(
@@ -146,7 +146,7 @@ func (m *Manager) admitPointFetches(object *ledgerpb.Object, task *ledgerpb.Task
 	}
 	missingCount := countMissingSpares(object, task, point.Content, nil)
 	for _, spare := range listSpareReplicas(object, task) {
-		if missingCount > 0 && ledger.CompareVersions(spare.Point, point.Content) < 0 && m.SupportsRecoveryPoints(spare.Cell) {
+		if missingCount > 0 && ledger.CompareVersions(spare.Point, point.Content) < 0 {
 			missingCount--
 			if spare.FetchingPoint == nil && m.mayCopyPoint(spare.Cell, fetched) {
 				spare.FetchingPoint = fetched.Content

@@ -21,11 +21,6 @@ const (
 	maxResetWait    = 5 * 60_000
 )
 
-// SupportsRecoveryPoints reports whether every server, and the named cell's agent, knows recovery points.
-func (m *Manager) SupportsRecoveryPoints(cellName string) bool {
-	return m.state.Cell(cellName).Record.Agent.GetSupportsRecoveryPoints() && m.IsUpgraded()
-}
-
 // SaveVersion adds the reported version to task, a new record: as its checkpoint, or as a recovery point
 // if the report asks for that or is a handoff that only its short chain has verified. It returns a refusal, or nil.
 func (m *Manager) SaveVersion(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
@@ -48,7 +43,7 @@ func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Tas
 	point.IsHandoff = report.MoveAttempt != 0
 	object := m.editObject(transaction.Time, task)
 	for _, name := range requiredCells {
-		if !ledger.HasData(point.Content) || !m.SupportsRecoveryPoints(name) || !m.hasReceipt(ledger.FindReplica(object, name), report.Receipts) {
+		if !ledger.HasData(point.Content) || !m.hasReceipt(ledger.FindReplica(object, name), report.Receipts) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "cell %q holds no recovery point with sequence=%d", name, point.Content.Sequence)
 		}
 	}
@@ -126,12 +121,11 @@ func (m *Manager) isRemote(task *ledgerpb.Task, cellName string) bool {
 	return m.FindPlatformOf(cellName) != m.FindPlatformOf(task.Cell)
 }
 
-// chooseResumePoint discards the last points of task, the new record of a new instance
-// on cell, that no disk has any more, or all if the cell's agent cannot restore one.
-func (m *Manager) chooseResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, cell *ledgerpb.Cell) {
+// chooseResumePoint discards the last points of task, the new record of a new instance, that no disk has any more.
+func (m *Manager) chooseResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object) {
 	points := ledger.GetPoints(task)
 	keptCount := len(points)
-	for keptCount > 0 && (!cell.Agent.GetSupportsRecoveryPoints() || !m.isPointHeld(object, points[keptCount-1])) {
+	for keptCount > 0 && !m.isPointHeld(object, points[keptCount-1]) {
 		keptCount--
 	}
 	if keptCount < len(points) {

@@ -23,8 +23,9 @@ const (
 	listedVersionsPrefix = "restore/versions/"
 	// awaitedPlatformPrefix precedes the name of a platform of which the backup has no cell.
 	awaitedPlatformPrefix = "restore/platforms/"
-	// deferredCellPrefix precedes the name of a cell whose inventory was refused until the upgrade.
-	deferredCellPrefix = "restore/deferred/"
+	// Only earlier releases wrote these settings, which a restore deletes. Their cells are still INVENTORY_DUE.
+	deferredCellPrefix    = "restore/deferred/"
+	provisionalCellPrefix = "restore/provisional/"
 	// previousCellCountKey has, in decimal, the highest InventoryReport.PreviousCellCount that is later than the backup.
 	previousCellCountKey = "restore/cell-count"
 	// copyingResultsKey exists once every cell has sent an inventory, and some were asked to fetch a result and repeat it.
@@ -48,31 +49,12 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 	}
 	transaction := m.committer.NewTransaction(now)
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
-	isComplete := inventory.IsLast && !slices.Contains(fetchingCells, cellName)
-	if m.isInventoryProvisional(cellName, inventory) {
-		addProvisionalSetting(transaction, cell.Record, isComplete)
-	} else if isComplete {
+	if inventory.IsLast && !slices.Contains(fetchingCells, cellName) {
 		record := lifecycle.CopyCell(cell.Record)
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
 		transaction.Cells = []*ledgerpb.Cell{record}
 	}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
-}
-
-// DeferInventory records the versions of an inventory that needs an upgraded cluster. Its refusal makes the cell repeat the inventory.
-func (m *Manager) DeferInventory(now int64, cellName string, inventory *ledgerpb.InventoryReport) *ledgerpb.Result {
-	if err := m.commitSetting(now, deferredCellPrefix+cellName, []byte{1}); err != nil {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-	}
-	m.ReconcileInventory(now, cellName, &ledgerpb.InventoryReport{Versions: inventory.Versions, Notices: inventory.Notices})
-	return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the inventory of cell %q shows a requeue or an update, and not every server is upgraded", cellName)
-}
-
-// isInventoryDeferred reports whether the cell of setting, which has deferredCellPrefix, has had no chance to repeat its inventory, or is about to.
-func (m *Manager) isInventoryDeferred(setting *ledgerpb.Setting) bool {
-	cell := m.state.Cell(strings.TrimPrefix(setting.Key, deferredCellPrefix))
-	return cell != nil && cell.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE && !m.HasProvisionalInventory(cell.Record) &&
-		(!m.IsUpgraded() || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED)
 }
 
 func (m *Manager) commitSetting(now int64, key string, value []byte) error {
@@ -248,11 +230,6 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %s is not connected, and may have the last copy of a checkpoint of task %q of tenant %q; "+
 			"wait for it, or force the restore to finish", cellName, task.RequestId, task.Tenant)
 	}
-	if !m.committer.HasVersion3() && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) ||
-		slices.ContainsFunc(listSettings(m.state, deferredCellPrefix), m.isInventoryDeferred) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "outcomes, requeues and updates since the backup are kept only once every server runs this release; "+
-			"start or remove each missing server, and repeat the call after a few seconds")
-	}
 	if err := m.adoptListedVersions(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
@@ -318,7 +295,7 @@ func (m *Manager) countCellsWithoutInventory(exceptCell string) uint64 {
 	}
 	for cell := range m.state.Cells("") {
 		delete(awaited, cell.Record.Platform)
-		if cell.Record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && cell.Record.Name != exceptCell && !m.HasProvisionalInventory(cell.Record) {
+		if cell.Record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED && cell.Record.Name != exceptCell {
 			count++
 		}
 	}

@@ -115,12 +115,12 @@ func (m *Manager) RecordRestoreWait(now int64, cellName string, report *ledgerpb
 }
 
 // needsResumePoint reports whether the task is known to have no running job, which could save its state again. An instance
-// reports that it waits, unless its agent is of release 0.1.0. isWaitReported is set while such a report is handled.
+// reports that it waits. isWaitReported is set while such a report is handled.
 func (m *Manager) needsResumePoint(task *ledgerpb.Task, isWaitReported bool) bool {
 	if !ledger.IsStarted(task) {
 		return true
 	}
-	return !ledger.HasSavedInstance(task) && (isWaitReported || !m.state.Cell(task.Cell).Record.Agent.GetSupportsRecoveryPoints())
+	return !ledger.HasSavedInstance(task) && isWaitReported
 }
 
 // repairObject commits the next step toward the replicas that the object should have. isWaitReported is as in needsResumePoint.

@@ -17,7 +17,7 @@ import (
 func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
 	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
 		task := m.findListedTask(setting)
-		if task == nil || !m.committer.HasVersion3() || hasResultRequest(m.state.Object(task.Id)) {
+		if task == nil || hasResultRequest(m.state.Object(task.Id)) {
 			continue
 		}
 		result, targets := m.findUncopiedResult(task, decodeListedVersions(setting))
@@ -33,7 +33,6 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 		for _, target := range targets {
 			record := lifecycle.CopyCell(m.state.Cell(target.Cell).Record)
 			record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
-			transaction.Settings = append(transaction.Settings, m.listProvisionalDeletions(target.Cell)...)
 			m.DesignateReplica(object, record).FetchingResult = result.Checkpoint.Content
 			transaction.Cells, fetchingCells = append(transaction.Cells, record), append(fetchingCells, target.Cell)
 		}

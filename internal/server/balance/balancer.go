@@ -37,7 +37,7 @@ type Balancer struct {
 }
 
 // RecordRound reports whether a shard is overloaded. It starts to count again during
-// a move of slots, and while a shard has no leader or the leader of an older release.
+// a move of slots, and while a shard has no leader.
 func (b *Balancer) RecordRound(current *directory.View, reports Reports) bool {
 	b.reports = reports
 	b.leaders, b.loads = make([]string, current.ShardCount), make([]*serverpb.ShardLoad, current.ShardCount)

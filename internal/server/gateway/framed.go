@@ -21,7 +21,7 @@ func (g *Gateway) registerFramedMethod(description *grpc.ServiceDesc, implementa
 	}
 }
 
-// serveFramed serves and closes a connection of framed.Protocol. Only a node may use it, because its messages are not metered.
+// serveFramed serves and closes a connection of pki.FramedProtocol. Only a node may use it, because its messages are not metered.
 func (g *Gateway) serveFramed(connection *tls.Conn) {
 	state := connection.ConnectionState()
 	if g.handleFramed == nil || len(state.PeerCertificates) == 0 {

@@ -36,8 +36,6 @@ import (
 )
 
 const (
-	// RawProtocol is the ALPN name of the connections that go to Config.ServeRaw.
-	RawProtocol = "umbra-raft"
 	// MaxRequestBytes is the largest message from a client without a certificate.
 	MaxRequestBytes = 16 << 20
 
@@ -49,7 +47,7 @@ const (
 	acceptRetryDelay    = 50 * time.Millisecond
 )
 
-var errRawOnly = errors.New("the gateway serves only " + RawProtocol + " at present")
+var errRawOnly = errors.New("the gateway serves only " + pki.RaftProtocol + " at present")
 
 var defaultKeepalive = keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
 
@@ -63,11 +61,11 @@ type Config struct {
 	StreamInterceptor grpc.StreamServerInterceptor
 	// CheckDecodedCall, if set, runs between the decoding of a unary request and its handler. A client decides how long after UnaryInterceptor that is.
 	CheckDecodedCall func(context.Context) error
-	// ServeRaw serves and closes a RawProtocol connection.
+	// ServeRaw serves and closes a pki.RaftProtocol connection.
 	ServeRaw func(*tls.Conn)
 	// IsRawOnly, if set, reports whether every other connection is closed before its handshake.
 	IsRawOnly func() bool
-	// FramedMethod, if set, is the full name of the bidirectional method that nodes may also call over framed.Protocol.
+	// FramedMethod, if set, is the full name of the bidirectional method that nodes may also call over pki.FramedProtocol.
 	FramedMethod string
 	// StalledResponseAge is the age at which an unread response loses its connection, if its account needs the memory. The default is 10 s.
 	StalledResponseAge time.Duration
@@ -81,9 +79,12 @@ type Gateway struct {
 	config Config
 	// Nodes have their own gRPC server, because they may send larger messages.
 	clientServer, nodeServer *grpc.Server
-	connectServer            *connect.Server
-	httpServer               *http.Server
-	mux                      *http.ServeMux
+	// refusalServer answers the nodes of another protocol version.
+	refusalServer *grpc.Server
+	refusalQueue  *connectionQueue
+	connectServer *connect.Server
+	httpServer    *http.Server
+	mux           *http.ServeMux
 	// handleFramed is nil without a FramedMethod. Its streams end with lifetime.
 	handleFramed func(*framed.Stream) error
 	lifetime     context.Context
@@ -105,6 +106,7 @@ func New(config Config) *Gateway {
 	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive),
 		// TLS already buffers a whole record, and a second buffer would take 32 KiB for each agent.
 		grpc.ReadBufferSize(0))
+	g.refusalServer, g.refusalQueue = newRefusalServer(config.Logger), newConnectionQueue()
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -178,6 +180,7 @@ func (g *Gateway) Serve(listener net.Listener) {
 	// A queue's only error is that Drain or Close has closed it.
 	go func() { _ = g.clientServer.Serve(g.clientQueue) }()
 	go func() { _ = g.nodeServer.Serve(g.nodeQueue) }()
+	go func() { _ = g.refusalServer.Serve(g.refusalQueue) }()
 	go func() { _ = g.httpServer.Serve(g.httpQueue) }()
 	for {
 		connection, err := listener.Accept()
@@ -203,11 +206,12 @@ func (g *Gateway) Drain() {
 	go func() { _ = g.httpServer.Shutdown(context.Background()) }()
 }
 
-// Close closes every connection but those of RawProtocol.
+// Close closes every connection but those of pki.RaftProtocol.
 func (g *Gateway) Close() {
 	g.endLifetime()
 	g.clientServer.Stop()
 	g.nodeServer.Stop()
+	g.refusalServer.Stop()
 	g.httpServer.Close()
 }
 
@@ -230,18 +234,20 @@ func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 		g.connections.remove(tcpConnection)
 		tcpConnection.watchPeer(state)
 	}
-	if identity, _ := pki.GetPeerIdentity(state); identity.Role == pki.RoleServer && state.NegotiatedProtocol == RawProtocol {
+	if identity, _ := pki.GetPeerIdentity(state); identity.Role == pki.RoleServer && state.NegotiatedProtocol == pki.RaftProtocol {
 		tcpConnection.duplicateInto(rawDescriptors)
 	} else if identity.Role != pki.RoleAgent {
 		tcpConnection.duplicateInto(clientDescriptors)
 	}
 	switch {
-	case state.NegotiatedProtocol == RawProtocol:
+	case state.NegotiatedProtocol == pki.RaftProtocol:
 		g.config.ServeRaw(connection)
-	case state.NegotiatedProtocol == framed.Protocol:
+	case state.NegotiatedProtocol == pki.FramedProtocol:
 		g.serveFramed(connection)
-	case state.NegotiatedProtocol != "h2" || offersHTTP1.Load():
+	case state.NegotiatedProtocol != "h2" && state.NegotiatedProtocol != pki.NodeProtocol || offersHTTP1.Load():
 		g.httpQueue.push(connection)
+	case pki.CheckProtocol(state) != nil:
+		g.refusalQueue.push(connection)
 	case len(state.PeerCertificates) > 0:
 		g.nodeQueue.push(connection)
 	default:
@@ -257,7 +263,7 @@ func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 func (g *Gateway) admitHandshake(config *tls.Config) *tls.Config {
 	getConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, RawProtocol) {
+		if slices.Contains(hello.SupportedProtos, pki.RaftProtocol) {
 			return getConfig(hello)
 		}
 		if g.config.IsRawOnly != nil && g.config.IsRawOnly() {
@@ -275,7 +281,7 @@ func (g *Gateway) admitHandshake(config *tls.Config) *tls.Config {
 }
 
 func selectProtocol(offered []string) string {
-	for _, protocol := range []string{RawProtocol, framed.Protocol, "h2"} {
+	for _, protocol := range []string{pki.RaftProtocol, pki.FramedProtocol, pki.NodeProtocol, "h2"} {
 		if slices.Contains(offered, protocol) {
 			return protocol
 		}

@@ -48,7 +48,7 @@ func newTestCluster(t *testing.T, shardCount int, totalWatts int64) *testCluster
 		c.planners = append(c.planners, planner.New(c.states[shard]))
 		c.planners[shard].BecomeLeader(c.now)
 		for _, platform := range []string{"p0", "p1", "p2"} {
-			agent := &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, ProtocolVersion: ledger.AgentProtocol}
+			agent := &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40}
 			c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{Cell: platform + "-c0", Platform: platform, Agent: agent}}})
 			publication := &ledgerpb.Publication{Cell: platform + "-c0", Platform: platform, Telemetry: telemetry}
 			c.executeCommand(shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}}}})
@@ -104,6 +104,14 @@ func (c *testCluster) runTicks(shard int) {
 	leader := c.planners[shard]
 	for leader.NextWakeTime() <= c.now {
 		leader.Tick(c.now)
+	}
+	for _, task := range c.states[shard].Tasks() {
+		if task.PendingStop != nil {
+			stop := &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}}
+			leader.Execute(c.now, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: task.Cell, Kind: &ledgerpb.Report_Stop{Stop: stop}}}})
+			c.runTicks(shard)
+			return
+		}
 	}
 	if errs := leader.TakeErrors(); len(errs) > 0 {
 		c.t.Errorf("shard %d refused transactions: %v", shard, errs)

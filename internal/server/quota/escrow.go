@@ -295,8 +295,7 @@ func (e *Escrow) ChangeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, t
 func (e *Escrow) ReconcileShards(ctx context.Context) {
 	shardCount := e.LoadView().ShardCount
 	shards := slices.DeleteFunc(listShards(shardCount), func(shard uint32) bool { return !e.IsAvailable(shard) })
-	// The leader of shard 0 in an earlier release would ignore Quota.CoordinatorId.
-	if shardCount <= 1 || len(shards) == 0 || !e.LeadsShard(shards[0]) || shards[0] != 0 && !e.LoadView().HasVersion3() {
+	if shardCount <= 1 || len(shards) == 0 || !e.LeadsShard(shards[0]) {
 		e.outage.availableShards = nil
 		return
 	}

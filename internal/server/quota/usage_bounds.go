@@ -22,7 +22,7 @@ type usageBounds []*ledgerpb.Quota
 // readBoundSettings returns the settings of the tenant's bounds by shard, or nil if the cluster stores none or shards lacks shard 0.
 func (e *Escrow) readBoundSettings(ctx context.Context, tenant string, shards []uint32, shardCount uint32) ([]*ledgerpb.Setting, error) {
 	// No share moves while one of two shards is down.
-	if shardCount <= 2 || shards[0] != 0 || !e.LoadView().HasVersion3() {
+	if shardCount <= 2 || shards[0] != 0 {
 		return nil, nil
 	}
 	prefix := usageBoundKeyPrefix + strconv.Quote(tenant) + "/"

@@ -78,9 +78,7 @@ type GetStatusResponse struct {
 	Shards []*v1.ShardStatus `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The last renewal check of each node that has made one here, this server included.
 	Renewals []*Renewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	// The newest version of the directory that the server's release knows. Release 0.1.0 leaves it 0.
-	MaxFormatVersion uint32 `protobuf:"varint,10,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	// The shards that this server leads. Release 0.1.0 leaves it empty.
+	// The shards that this server leads.
 	Loads         []*ShardLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -135,13 +133,6 @@ func (x *GetStatusResponse) GetRenewals() []*Renewal {
 		return x.Renewals
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetMaxFormatVersion() uint32 {
-	if x != nil {
-		return x.MaxFormatVersion
-	}
-	return 0
 }
 
 func (x *GetStatusResponse) GetLoads() []*ShardLoad {
@@ -580,14 +571,13 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\x82\x02\n" +
+	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xda\x01\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\x06server\x18\x01 \x01(\v2\x16.umbra.v1.ServerStatusR\x06server\x12-\n" +
 	"\x06shards\x18\x02 \x03(\v2\x15.umbra.v1.ShardStatusR\x06shards\x121\n" +
-	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\x12,\n" +
-	"\x12max_format_version\x18\n" +
-	" \x01(\rR\x10maxFormatVersion\x12-\n" +
-	"\x05loads\x18\v \x03(\v2\x17.umbra.server.ShardLoadR\x05loads\"q\n" +
+	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\x12-\n" +
+	"\x05loads\x18\v \x03(\v2\x17.umbra.server.ShardLoadR\x05loadsJ\x04\b\n" +
+	"\x10\v\"q\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
 	"\n" +

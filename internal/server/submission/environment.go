@@ -45,12 +45,14 @@ func ReplaceValues(exec *umbrav1.ExecJob, placeholder string) *umbrav1.ExecJob {
 	return replaced
 }
 
-// SealEnvironment encrypts the values in submit. Until the cluster is upgraded it
-// leaves them, because a leader of release 0.1.0 would run the job without them.
+// SealEnvironment encrypts the values in submit.
 func SealEnvironment(v *directory.View, submit *ledgerpb.SubmitCommand) error {
 	spec := submit.Spec
-	if len(spec.Exec.GetEnv())+len(spec.Exec.GetSecrets()) == 0 || !v.IsUpgraded() {
+	if len(spec.Exec.GetEnv())+len(spec.Exec.GetSecrets()) == 0 {
 		return nil
+	}
+	if len(v.SealingKeys) == 0 {
+		return status.Error(codes.Unavailable, "env needs the sealing key, which a cluster of 0.1.0 gets once every server has started or been removed")
 	}
 	plaintext, err := proto.MarshalOptions{Deterministic: true}.Marshal(&umbrav1.ExecJob{Env: spec.Exec.Env, Secrets: spec.Exec.Secrets})
 	if err != nil {
@@ -81,8 +83,7 @@ func OpenEnvironment(v *directory.View, tenant, requestID string, spec *ledgerpb
 }
 
 // matchDecryptedTask handles a submission whose spec shard found to differ from the task's. The
-// two may differ only in their encryption, if the task precedes the upgrade or the newest key,
-// or in fields that a leader of release 0.1.0 does not know.
+// two may differ only in their encryption, if the task precedes the upgrade or the newest key.
 func (r *Router) matchDecryptedTask(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
 	result, err := r.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}})
 	if err != nil {

@@ -35,7 +35,7 @@ func (r *Router) UpdatePointerCutoff(ctx context.Context, home uint32) error {
 	if err := r.ForEach(uint32(len(cutoffs)), func(shard uint32) error {
 		result, err := r.Shards.Query(ctx, shard, &shardpb.Query{})
 		if cutoffs[shard] = result.GetExpiryCutoff(); err == nil && (result.ExpiryCutoff == 0 || result.Reconciling) {
-			return fmt.Errorf("shard %d is being restored, or its leader is not upgraded", shard)
+			return fmt.Errorf("shard %d is being restored", shard)
 		}
 		return err
 	}); err != nil {

@@ -69,27 +69,21 @@ func (r *Router) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 // owner's pointer, which is that of a concurrent transfer if one came first, or nil if the owner has a task.
 func (r *Router) transferRequest(ctx context.Context, submit *ledgerpb.SubmitCommand, pointer *ledgerpb.Task, successor uint32) (*ledgerpb.Task, error) {
 	current, ownership := r.LoadView(), ledger.GetOwnership(pointer)
-	// A leader of version 2 would not respect the fence.
-	if current.HasVersion3() {
-		_, err := r.Shards.Execute(ctx, pointer.OwnerShard, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
-			Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec, SlotTableVersion: current.SlotTableVersion,
-			HasOwner: true, IsTransfer: true, ForwardTo: &successor,
-			Ownership: &ledgerpb.Ownership{ClaimedAt: ownership.ClaimedAt, TransferCount: ownership.TransferCount + 1},
-		}}})
-		if err != nil && status.Code(err) != codes.AlreadyExists {
-			return nil, err
-		}
+	_, err := r.Shards.Execute(ctx, pointer.OwnerShard, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+		Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec, SlotTableVersion: current.SlotTableVersion,
+		HasOwner: true, IsTransfer: true, ForwardTo: &successor,
+		Ownership: &ledgerpb.Ownership{ClaimedAt: ownership.ClaimedAt, TransferCount: ownership.TransferCount + 1},
+	}}})
+	if err != nil && status.Code(err) != codes.AlreadyExists {
+		return nil, err
 	}
 	switch atOwner, err := r.Shards.Query(ctx, pointer.OwnerShard, newTaskQuery(submit)); {
 	case err != nil || len(atOwner.Tasks) > 0 && !hasPointer(atOwner):
 		return nil, err
 	case hasPointer(atOwner) && isTransferred(atOwner.Tasks[0]) && ledger.CompareOwnership(atOwner.Tasks[0].Ownership, ownership) > 0:
 		return atOwner.Tasks[0], nil
-	case current.HasVersion3():
-		return nil, status.Errorf(codes.Unavailable, "the task with request_id=%q has just expired, and the request is safe to retry", submit.RequestId)
 	}
-	return nil, status.Errorf(codes.FailedPrecondition, "an earlier submission tied request_id=%q to shard %d, which cannot take this spec; upgrade every server, or use another request_id",
-		submit.RequestId, pointer.OwnerShard)
+	return nil, status.Errorf(codes.Unavailable, "the task with request_id=%q has just expired, and the request is safe to retry", submit.RequestId)
 }
 
 func isTransferred(pointer *ledgerpb.Task) bool { return pointer.Ownership.GetTransferCount() > 0 }

@@ -600,7 +600,7 @@ type QueryResult struct {
 	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
 	// The shard is being restored, so it may have lost pointers.
 	Reconciling bool `protobuf:"varint,16,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
-	// These are set for a query without a kind; see planner.Pressure. Release 0.1.0 knows only the first.
+	// These are set for a query without a kind; see planner.Pressure.
 	HasSchedulableCell bool  `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
 	PressurePermille   int64 `protobuf:"zigzag64,18,opt,name=pressure_permille,json=pressurePermille,proto3" json:"pressure_permille,omitempty"`
 	MaxCellPower       int64 `protobuf:"varint,19,opt,name=max_cell_power,json=maxCellPower,proto3" json:"max_cell_power,omitempty"`
