@@ -86,6 +86,9 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 		addSettings(transaction)
 		return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: old})
 	}
+	if task.Spec.Priority != old.Spec.Priority && task.Cell != "" {
+		task.Rank = p.classifyAmendedTask(old, task)
+	}
 	plannedEnd := max(lifecycle.GetReservationEnd(task), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
 	isShortened := task.Spec.Deadline < old.Spec.Deadline
 	var displaced []*ledgerpb.Task
@@ -113,6 +116,12 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	addSettings(transaction)
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: task})
+}
+
+// classifyAmendedTask returns the rank of task, which replaces old with another priority.
+func (p *Planner) classifyAmendedTask(old, task *ledgerpb.Task) ledgerpb.Rank {
+	defer p.replaceTenantUsage(task, old)
+	return max(p.classifyTask(task, p.replaceTenantUsage(old, task)), ledger.RankExcessBatch)
 }
 
 // reviewWindow decides task, the updated record of old, which has an advance reservation. It returns

@@ -43,7 +43,7 @@ type cellPlan struct {
 	// those that have lost their profile, and droppedPeerWork leaves out those that rank may evict outright.
 	changedCount                 int
 	droppedWork, droppedPeerWork int64
-	rank                         class
+	rank                         ledgerpb.Rank
 	// extraPadding is added to the profiles of postponed candidates.
 	extraPadding int64
 	// graceEnd is the latest graceEnd of the candidates.
@@ -59,7 +59,8 @@ type cellPlan struct {
 // preemptionCandidate is a task with a reservation on the cell.
 type preemptionCandidate struct {
 	task              *ledgerpb.Task
-	rank              class
+	rank              ledgerpb.Rank
+	key               ledger.SheddingKey
 	original, profile []timeline.Grant
 	// isRunning is false for a future reservation and for the target of a move.
 	isRunning bool
@@ -153,7 +154,7 @@ func (c *cellPlan) shedToLimits(limits []timeline.Limit) {
 	c.extraPadding = cutPadding
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
-		candidate.rank = c.planner.classifyTask(candidate.task, c.planner.getTenant(candidate.task.Tenant))
+		candidate.rank = ledger.GetRank(candidate.task)
 		candidate.canReschedule, candidate.canLoseProfile = true, true
 	}
 	c.resolveOvercommit()
@@ -164,15 +165,14 @@ func (c *cellPlan) resolveOvercommit() bool {
 	var conflicting []*preemptionCandidate
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.canReschedule && c.isInOvercommit(candidate) {
+			candidate.key = ledger.NewSheddingKey(candidate.task, candidate.rank)
 			conflicting = append(conflicting, candidate)
 		}
 	}
-	slices.SortStableFunc(conflicting, func(a, b *preemptionCandidate) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority), cmp.Compare(b.slack, a.slack))
-	})
-	compareRank := func(candidate *preemptionCandidate, rank class) int { return cmp.Compare(candidate.rank, rank) }
-	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, classExcessBatch, compareRank)
-	criticalIndex, _ := slices.BinarySearchFunc(conflicting, classCritical, compareRank)
+	slices.SortStableFunc(conflicting, func(a, b *preemptionCandidate) int { return a.key.Compare(b.key) })
+	compareRank := func(candidate *preemptionCandidate, rank ledgerpb.Rank) int { return cmp.Compare(candidate.rank, rank) }
+	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, ledger.RankExcessBatch, compareRank)
+	criticalIndex, _ := slices.BinarySearchFunc(conflicting, ledger.RankCritical, compareRank)
 	c.revokeReservations(conflicting[:ordinaryIndex])
 	c.dropTasks(conflicting[:ordinaryIndex])
 	for _, group := range [][]*preemptionCandidate{conflicting[ordinaryIndex:criticalIndex], conflicting[criticalIndex:]} {
@@ -311,7 +311,7 @@ func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
 	}
 	c.setProfile(candidate, changed)
 	c.changedCount++
-	if candidate.isDropped && candidate.rank != classOverrun {
+	if candidate.isDropped && candidate.rank != ledger.RankLease {
 		c.refitCandidate(candidate, 0)
 	}
 	if candidate.isDropped {
@@ -322,7 +322,7 @@ func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
 // countLoss adds the work that a candidate loses to the plan's totals.
 func (c *cellPlan) countLoss(candidate *preemptionCandidate, work int64) {
 	c.droppedWork += work
-	if !candidate.isRelocatable && (candidate.rank > classDominant && c.rank != classCritical || candidate.rank == c.rank) {
+	if !candidate.isRelocatable && (candidate.rank > ledger.RankDominant && c.rank != ledger.RankCritical || candidate.rank == c.rank) {
 		c.droppedPeerWork += work
 	}
 }
@@ -346,6 +346,7 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav
 		return lifecycle.WithoutMove(candidate.task)
 	}
 	task := lifecycle.CopyTask(candidate.task)
+	task.Rank = max(candidate.rank, ledger.RankExcessBatch)
 	c.budget.RemoveProfile(candidate.profile)
 	cause := findShortfall(&c.budget, candidate.original[0].Start, task).WithReason(reason)
 	c.budget.AddProfile(candidate.profile)

@@ -38,7 +38,7 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 			return false
 		}
 		plan := p.newCellPlan(now, cell)
-		if plan.ignoresCopies = true; plan.planPreemption(task, start, classCritical, preemptByEviction) {
+		if plan.ignoresCopies = true; plan.planPreemption(task, start, ledger.RankCritical, preemptByEviction) {
 			storage, nominee = plan.incomingOccupation, plan.nominateIncoming(task)
 		}
 		return nominee.cell != nil
@@ -83,7 +83,7 @@ func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cell
 		return nil
 	}
 	plan := p.newCellPlan(now, cell)
-	plan.rank, plan.incomingID = classCritical, task.Id
+	plan.rank, plan.incomingID = ledger.RankCritical, task.Id
 	plan.addOccupants(timeline.Load{})
 	plan.candidates = slices.DeleteFunc(plan.candidates, func(candidate preemptionCandidate) bool { return !candidate.isRunning })
 	plan.classifyCandidates(task, storage.Start, preemptByEviction)

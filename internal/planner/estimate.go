@@ -221,7 +221,7 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 		// The tenant gets its share in the tier of the task's priority, and anything beyond in this one.
 		start = owner.findStart(&query, toWatts(p.computeShare(owner, owner, minSharePercent)))
 		if start != Never {
-			start = max(start, p.fleet.findStart(&query, getPriorityClass(task.Spec).getTier()))
+			start = max(start, p.fleet.findStart(&query, getTier(ledger.GetPriorityRank(task.Spec))))
 		}
 		start = min(start, p.fleet.findStart(&query, level))
 	default:

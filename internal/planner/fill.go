@@ -214,7 +214,7 @@ func (p *Planner) findDemotion(task *ledgerpb.Task, w *waiter) tier {
 	if _, isExceeded := p.checkQuota(task, w.owner); isExceeded {
 		return tierOverQuota
 	}
-	if target := p.classifyTask(task, w.owner).getTier(); target.isDemoted() && !ledger.IsStarted(task) && (w.tier != tierUrgent || target != tierExcess) {
+	if target := getTier(p.classifyTask(task, w.owner)); target.isDemoted() && !ledger.IsStarted(task) && (w.tier != tierUrgent || target != tierExcess) {
 		return target
 	}
 	return w.tier

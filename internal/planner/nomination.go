@@ -147,9 +147,9 @@ func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant)
 	// 2. Ask the plan. In a long backlog, a task goes on only if it is selected and urgent, or has precedence.
 	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	rank := p.classifyTask(task, owner)
-	hasPrecedence := rank == classCritical || p.isBelowFairShare(owner)
+	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(owner)
 	// A task that holds a window has no retry at which it would become urgent.
-	isUrgent := now >= p.computeReservationTime(task, rank.getTier()) || ledger.HasAdvanceReservation(task)
+	isUrgent := now >= p.computeReservationTime(task, getTier(rank)) || ledger.HasAdvanceReservation(task)
 	mayReserve := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))
 	if !mayReserve && !p.isBacklogShort() {
 		return search.nominateWait(start)
@@ -158,7 +158,7 @@ func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant)
 	// 3. Search for an advance reservation. A lower class only learns when it could have one, until it is urgent.
 	search.demand.LatestStart = latestStart
 	search.searchCells(preferredCells)
-	if search.best != nil && !mayReserve && !isUrgent && rank < classExcess {
+	if search.best != nil && !mayReserve && !isUrgent && rank < ledger.RankExcess {
 		return search.nominateWait(max(start, estimate(search.getProfile()[0].Start)))
 	}
 
@@ -169,7 +169,7 @@ func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant)
 	if search.best != nil {
 		return search.nominateBest()
 	}
-	if rank == classCritical && isUrgent {
+	if rank == ledger.RankCritical && isUrgent {
 		if nominee := p.nominateCopyEviction(&search); nominee.cell != nil {
 			return nominee
 		}
@@ -179,9 +179,10 @@ func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant)
 
 // considerPreemption returns a plan that serves the task better than the
 // search's result, if the task is entitled to one. A task with precedence
-// postpones others to start sooner. Any other does so only if it is urgent,
+// postpones others to start sooner: a critical one any job, and another only those of a lower rank.
+// Any other does so only if it is urgent,
 // is interrupted or worth the search, and nothing else fits. One that needs most of a cell may then also relocate.
-func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
+func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
 	// The end of an overrunning job's extension looks like a window, but the job need not exit then.
 	hasLostWindow := task.Decision.GetVersion() > 1 && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY && !task.Decision.WindowReserved
@@ -190,23 +191,27 @@ func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrg
 			return plan
 		}
 	}
+	delayLevel := preemptByDelay
+	if rank != ledger.RankCritical && (s.best != nil || !isUrgent) {
+		delayLevel = preemptForShare
+	}
 	if s.best != nil {
 		minGain := task.Spec.Duration / minGainDivisor
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
 			return nil
 		}
-		if plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
+		if plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
 			return plan
 		}
 		return nil
 	}
 	isInterrupted := task.StartedAt != 0
 	isTooSmall := getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses && !p.costRate.isIdle()
-	if !hasPrecedence && (!isUrgent || !isInterrupted && (isTooSmall || rank < classExcess && !p.isBacklogShortFor(s.now, rank))) {
+	if !hasPrecedence && (!isUrgent || !isInterrupted && (isTooSmall || rank < ledger.RankExcess && !p.isBacklogShortFor(s.now, rank))) {
 		return nil
 	}
-	plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay)
-	if plan == nil && isUrgent && (rank >= classExcess || isInterrupted) && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
+	plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel)
+	if plan == nil && isUrgent && (rank >= ledger.RankExcess || isInterrupted) && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
 		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByRelocation)
 	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {

@@ -204,6 +204,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 		lifecycle.ReplaceProfile(now, task, profile)
 		return
 	}
+	task.Rank = max(p.classifyTask(task, p.getTenant(task.Tenant)), ledger.RankExcessBatch)
 	task.Cell, task.Reservation = cell.name, lifecycle.ToSegments(profile)
 	p.replicas.PlanSaves(task, cell.Cell)
 	task.StorageCells = nil

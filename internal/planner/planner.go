@@ -168,7 +168,7 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if task == nil {
 		return
 	}
-	level := getPriorityClass(task.Spec).getTier()
+	level := getTier(ledger.GetPriorityRank(task.Spec))
 	if needsWaiter(task) {
 		level = p.addWaiter(task, owner).tier
 	}

@@ -17,6 +17,8 @@ type preemptionLevel int
 const (
 	// preemptNone takes only free load, and in a plan that of overrunning jobs.
 	preemptNone preemptionLevel = iota
+	// preemptForShare is preemptByDelay for the tasks of a lower rank.
+	preemptForShare
 	// preemptByDelay changes the profiles of started tasks that still finish in time.
 	preemptByDelay
 	// preemptByRelocation also takes the profile from small tasks that can continue on another cell.
@@ -28,7 +30,7 @@ const (
 // findPreemptionPlan returns a plan that preempts others for the task on another cell than
 // that of its instance and excludedCells, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
-func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel, excludedCells ...string) *cellPlan {
+func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank ledgerpb.Rank, level preemptionLevel, excludedCells ...string) *cellPlan {
 	limiter := p.fleet.findSearchLimiter(task, rank)
 	if limiter != nil && limiter.isExhausted(now) {
 		return nil
@@ -37,7 +39,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 	sampleCount, remainingAttempts := p.countPreemptionProbes(task, rank, level)
 	costBefore := p.committer.GetCost()
 	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
-	isScreened := level < preemptByEviction && rank != classCritical && !p.isBacklogShort()
+	isScreened := level < preemptByEviction && rank != ledger.RankCritical && !p.isBacklogShort()
 	demand, relocatedPower := p.newDemand(now, task, lifecycle.ComputeNewInstanceWork(now, task)), int64(0)
 	if level == preemptByRelocation {
 		relocatedPower = task.Spec.Power / minRelocationRatio
@@ -67,7 +69,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 		}
 		remainingAttempts--
 		return remainingAttempts == 0 || p.committer.GetCost() >= costBefore+maxPreemptionCost ||
-			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
+			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != ledger.RankCritical)
 	})
 	if limiter != nil {
 		limiter.debt += p.committer.GetCost() - costBefore
@@ -76,19 +78,19 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 }
 
 // countPreemptionProbes returns how many cells a search for victims samples, and on how many eligible ones it tries.
-func (p *Planner) countPreemptionProbes(task *ledgerpb.Task, rank class, level preemptionLevel) (sampleCount, attemptCount int) {
+func (p *Planner) countPreemptionProbes(task *ledgerpb.Task, rank ledgerpb.Rank, level preemptionLevel) (sampleCount, attemptCount int) {
 	switch {
 	case p.costRate.isIdle():
 		return idleProbeCount, idleProbeCount
-	case p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || level == preemptByRelocation):
+	case p.fleet.isLarge(task.Spec) && (rank == ledger.RankCritical || task.StartedAt != 0 || level == preemptByRelocation):
 		return probeCount, probeCount
 	}
 	return probeCount, preemptionProbeCount
 }
 
 // planPreemption adds the task, which has the class rank, to the plan from earliestStart on, if others can yield to it.
-func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) bool {
-	if rank == classOverrun {
+func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.Rank, level preemptionLevel) bool {
+	if rank == ledger.RankLease {
 		return false
 	}
 	fixed := &c.planner.scratch.budget
@@ -266,7 +268,7 @@ func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level pr
 		candidate.rank = p.classifyTaskAgainst(candidate.task, p.getTenant(candidate.task.Tenant), preemptor)
 		candidate.setPermissions(c.now, task, c.rank, level)
 		candidate.canEvict = candidate.canLoseProfile && !candidate.task.HasJobEnded && (level != preemptNone || c.evictsOverruns)
-		isProtected := candidate.rank == classCritical || c.rank.isBeyondShare() && !candidate.rank.isBeyondShare()
+		isProtected := candidate.rank == ledger.RankCritical || ledger.IsBeyondShare(c.rank) && !ledger.IsBeyondShare(candidate.rank)
 		if canRelocate && candidate.isRunning && !isProtected && p.isRelocatable(c.now, candidate.task, task) {
 			candidate.isRelocatable = true
 			candidate.canLoseProfile = true
@@ -285,22 +287,22 @@ func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
 // A started candidate loses its profile only to a critical task, to a tenant within
 // its share if its own is beyond, or to a task that has run for longer. A reserved
 // window also yields to an interrupted task of at least its power.
-func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank class, level preemptionLevel) {
-	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank <= classStandard && rank >= classBatch
+func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank ledgerpb.Rank, level preemptionLevel) {
+	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank <= ledger.RankStandard && rank >= ledger.RankBatch
 	switch {
 	case candidate.task.Move != nil && (!isSavingForQuota(candidate.task) || candidate.task.Tenant != task.Tenant):
-	case candidate.rank == classOverrun:
+	case candidate.rank == ledger.RankLease:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
-	case level == preemptNone:
+	case level == preemptNone, level == preemptForShare && candidate.rank >= rank:
 	case candidate.isRunning:
-		isOutranked := candidate.rank < rank && (rank == classCritical || candidate.rank.isBeyondShare())
+		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
 		hasRunLess := ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
-		candidate.canLoseProfile = canEvict && (isOutranked || isPeerOrLower && candidate.rank != classCritical && hasRunLess)
-		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
+		candidate.canLoseProfile = canEvict && (isOutranked || isPeerOrLower && candidate.rank != ledger.RankCritical && hasRunLess)
+		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != ledger.RankCritical && task.StartedAt == 0
 		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minRun && !isExempt
 	default:
-		isOutranked := candidate.rank < rank && (task.StartedAt == 0 || rank == classCritical || candidate.rank.isBeyondShare())
-		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != classCritical && candidate.task.Spec.Power <= task.Spec.Power)
+		isOutranked := candidate.rank < rank && (task.StartedAt == 0 || rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
+		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != ledger.RankCritical && candidate.task.Spec.Power <= task.Spec.Power)
 		candidate.canReschedule = candidate.canLoseProfile
 	}
 }

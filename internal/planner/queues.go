@@ -38,7 +38,7 @@ const (
 // queuedTierCount is the number of tiers that have queues.
 const queuedTierCount = int(tierOverQuota)
 
-func (c class) getTier() tier { return min(tier(classCritical-c), tierExcessBatch) }
+func getTier(rank ledgerpb.Rank) tier { return min(tier(ledger.RankCritical-rank), tierExcessBatch) }
 
 // isDemoted reports whether the tier is lower than a task's priority because of its tenant's usage.
 func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t != tierUnqueued }
@@ -319,15 +319,15 @@ func (p *Planner) findShareTier(task *ledgerpb.Task, owner *tenant) tier {
 	}
 	rank := p.classifyTask(task, owner)
 	switch {
-	case rank.isBeyondShare():
+	case ledger.IsBeyondShare(rank):
 	case lifecycle.HasLostReservation(task):
 		return tierUrgent
-	case rank == classStandard && p.reachesMinShare(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), owner, owner):
+	case rank == ledger.RankStandard && p.reachesMinShare(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), owner, owner):
 		return tierExcess
-	case rank == classBatch && p.reachesMinShare(owner.started.Plus(owner.queued[0]).Plus(owner.queued[1]), owner, owner):
+	case rank == ledger.RankBatch && p.reachesMinShare(owner.started.Plus(owner.queued[0]).Plus(owner.queued[1]), owner, owner):
 		return tierExcessBatch
 	}
-	return rank.getTier()
+	return getTier(rank)
 }
 
 // findWaiterTier is findTier for a task that may have the waiter w, which then does not count against itself.

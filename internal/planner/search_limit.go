@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 // searchLimiter is a token bucket for the cost of the preemption searches of the tasks that are pinned to one platform.
 //
@@ -20,15 +23,15 @@ func (l *searchLimiter) isExhausted(now int64) bool {
 type searchLimiters struct{ critical, interrupted, others searchLimiter }
 
 // findSearchLimiter returns nil unless the task names one platform that has cells. An interrupted critical task has no limit.
-func (f *fleet) findSearchLimiter(task *ledgerpb.Task, rank class) *searchLimiter {
+func (f *fleet) findSearchLimiter(task *ledgerpb.Task, rank ledgerpb.Rank) *searchLimiter {
 	if len(task.Spec.Platforms) != 1 || f.platforms[task.Spec.Platforms[0]] == nil {
 		return nil
 	}
 	limiters := &f.platforms[task.Spec.Platforms[0]].searchLimiters
 	switch isInterrupted := task.StartedAt != 0; {
-	case rank == classCritical && isInterrupted:
+	case rank == ledger.RankCritical && isInterrupted:
 		return nil
-	case rank == classCritical:
+	case rank == ledger.RankCritical:
 		return &limiters.critical
 	case isInterrupted:
 		return &limiters.interrupted

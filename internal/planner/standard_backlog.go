@@ -2,6 +2,7 @@ package planner
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -104,9 +105,9 @@ func (f *fleet) mayPostponeOn(now int64, task *ledgerpb.Task, cell *cellEntry) b
 }
 
 // isBacklogShortFor reports whether so little standard work waits that an urgent task of the class rank may search although the plan has not selected it.
-func (p *Planner) isBacklogShortFor(now int64, rank class) bool {
+func (p *Planner) isBacklogShortFor(now int64, rank ledgerpb.Rank) bool {
 	all := p.fleet.all
-	if rank >= classExcess {
+	if rank >= ledger.RankExcess {
 		return all.queues.standardCount < entitledBacklogFactor*p.getShortBacklog()
 	}
 	return 100*all.queues.countSmallStandard() < holdWaiterPercent*len(all.members) || p.fleet.hasSurplus(now, all)

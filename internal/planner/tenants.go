@@ -15,37 +15,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// class is the precedence that a task has now: its priority, unless a share is exceeded.
-type class int
-
-const (
-	// classOverrun is for a job that has used up its run time. It yields to every task, and displaces none.
-	classOverrun class = iota
-	// classExcessBatch is for a batch task beyond its tenant's share.
-	classExcessBatch
-	// classDominant is for any other task of a tenant that is beyond its share and holds or requests minDominantPercent of the fleet.
-	classDominant
-	classBatch
-	// classExcess is for a standard task beyond its tenant's share.
-	classExcess
-	classStandard
-	classCritical
-)
-
-// isBeyondShare reports whether the class yields to every task within its tenant's share.
-func (c class) isBeyondShare() bool { return c == classExcessBatch || c == classDominant }
-
-// getPriorityClass returns the class of a task within every share.
-func getPriorityClass(spec *ledgerpb.Spec) class {
-	switch spec.Priority {
-	case umbrav1.Priority_PRIORITY_CRITICAL:
-		return classCritical
-	case umbrav1.Priority_PRIORITY_BATCH:
-		return classBatch
-	}
-	return classStandard
-}
-
 // tenant is the usage of a tenant with live tasks.
 type tenant struct {
 	name      string
@@ -83,7 +52,8 @@ type tenant struct {
 type tenantIndex struct {
 	byName      hashindex.Names[tenant]
 	totalWeight int64
-	critical    timeline.Load
+	// critical and started sum the tenants' fields of those names.
+	critical, started timeline.Load
 	// underShare lists the tenants with demoted waiters whose usage has fallen.
 	underShare []*tenant
 	// largest has, for each resource, the tenant that had the most when it last gained some, or nil.
@@ -171,7 +141,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 	usage := getUsage(task).Times(sign)
 	owner.reserved = owner.reserved.Plus(usage)
 	if ledger.IsStarted(task) {
-		owner.started = owner.started.Plus(usage)
+		owner.started, t.started = owner.started.Plus(usage), t.started.Plus(usage)
 		if task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH {
 			owner.startedBatch = owner.startedBatch.Plus(usage)
 		}
@@ -287,20 +257,32 @@ func (p *Planner) computeShare(owner, preemptor *tenant, minPercent int64) int64
 
 // reachesShare reports whether load has, of any resource, at least the part of the fleet that powerShare is of its power.
 func (f *fleet) reachesShare(load timeline.Load, powerShare int64) bool {
-	capacity := f.capacity.ToArray()
+	return reachesFraction(load, f.capacity, powerShare, f.capacity.Power)
+}
+
+// reachesFraction reports whether load has at least numerator/denominator of any resource of total.
+func reachesFraction(load, total timeline.Load, numerator, denominator int64) bool {
+	totals := total.ToArray()
 	for resource, amount := range load.ToArray() {
-		if amount > 0 && !isRatioGreater(powerShare, f.capacity.Power, amount, capacity[resource]) {
+		if amount > 0 && !isRatioGreater(numerator, denominator, amount, totals[resource]) {
 			return true
 		}
 	}
 	return false
 }
 
+// isDominant reports whether usage, which is that of owner, exceeds its share and has minDominantPercent of the fleet.
+// A cut suspends started jobs without ending them, so their sum stands in for a lower capacity, and the cut makes no tenant dominant.
+func (p *Planner) isDominant(usage timeline.Load, owner, preemptor *tenant) bool {
+	return reachesFraction(usage, p.fleet.capacity.Max(p.tenants.started), minDominantPercent, 100) &&
+		p.fleet.reachesShare(usage, 1+p.computeShare(owner, preemptor, minDominantPercent))
+}
+
 // isBelowFairShare reports whether owner holds less than its share of every resource while another tenant dominates one.
 func (p *Planner) isBelowFairShare(owner *tenant) bool {
 	for resource, largest := range p.tenants.largest {
 		isChecked := resource > 0 && largest == p.tenants.largest[resource-1]
-		if largest != nil && largest != owner && !isChecked && p.fleet.reachesShare(largest.reserved, 1+p.computeShare(largest, owner, minDominantPercent)) {
+		if largest != nil && largest != owner && !isChecked && p.isDominant(largest.reserved, largest, owner) {
 			return !p.fleet.reachesShare(owner.reserved, p.computeShare(owner, owner, minSharePercent))
 		}
 	}
@@ -323,20 +305,20 @@ func (p *Planner) isWithinCriticalShare(task *ledgerpb.Task, owner, preemptor *t
 	return !p.fleet.reachesShare(others, p.computeShare(owner, preemptor, minCriticalSharePercent))
 }
 
-// classifyTask returns the class of the task. Only the tenant's other tasks count
+// classifyTask returns the present rank of the task. Only the tenant's other tasks count
 // against its share, so one task of any size always has its own priority.
-func (p *Planner) classifyTask(task *ledgerpb.Task, owner *tenant) class {
+func (p *Planner) classifyTask(task *ledgerpb.Task, owner *tenant) ledgerpb.Rank {
 	return p.classifyTaskAgainst(task, owner, owner)
 }
 
 // classifyTaskAgainst is classifyTask when the tenant preemptor preempts.
-func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *tenant) class {
+func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *tenant) ledgerpb.Rank {
 	if ledger.IsOverrunning(task) {
-		return classOverrun
+		return ledger.RankLease
 	}
 	priority, ownUsage := task.Spec.Priority, getUsage(task)
 	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(task, owner, preemptor) {
-		return classCritical
+		return ledger.RankCritical
 	}
 	usage := owner.started
 	if ledger.HasAdvanceReservation(task) {
@@ -346,18 +328,18 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 	isAlone := p.tenants.totalWeight <= owner.weight && preemptor == owner
 	if priority == umbrav1.Priority_PRIORITY_BATCH {
 		if !isAlone && p.reachesMinShare(usage, owner, preemptor) {
-			return classExcessBatch
+			return ledger.RankExcessBatch
 		}
-		return classBatch
+		return ledger.RankBatch
 	}
 	usage = usage.Minus(owner.startedBatch)
 	switch {
 	case isAlone || !p.reachesMinShare(usage, owner, preemptor):
-		return classStandard
+		return ledger.RankStandard
 	case p.fleet.reachesShare(usage.Max(timeline.Load{Power: owner.requestedPower - task.Spec.Power}), p.computeShare(owner, preemptor, minDominantPercent)):
-		return classDominant
+		return ledger.RankDominant
 	}
-	return classExcess
+	return ledger.RankExcess
 }
 
 // reachesMinShare reports whether usage fills the share of owner in any resource.

@@ -134,6 +134,6 @@ func (c *cellEntry) avoidFall(now int64, task *ledgerpb.Task, demand *timeline.D
 		lookahead = minRampLookahead
 	}
 	demand.Headroom = c.trend.predictRamp(now, min(lookahead, demand.Start-now+runTime+minRampInterval))
-	isTentative := needsWaiter(task) && (getPriorityClass(task.Spec) == classCritical || c.hasFreePart(now, unboundLoadDivisor))
+	isTentative := needsWaiter(task) && (ledger.GetPriorityRank(task.Spec) == ledger.RankCritical || c.hasFreePart(now, unboundLoadDivisor))
 	demand.Ceiling = c.trend.predictReturn(now, isTentative)
 }

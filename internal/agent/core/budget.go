@@ -224,10 +224,10 @@ func (c *Cell) grantPower(j *job, granted load) {
 // computeSheddingGrants sorts jobs by precedence, and returns their grants within limit. Within
 // a shedding class, every job gets its minimum before any gets more.
 func computeSheddingGrants(jobs []*job, limit load) []load {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return ledger.CompareSheddingOrder(a.getRecord(), b.getRecord()) })
+	slices.SortStableFunc(jobs, func(a, b *job) int { return b.getSheddingKey().Compare(a.getSheddingKey()) })
 	grants := make([]load, len(jobs))
 	for start, end := 0, 0; start < len(jobs); start = end {
-		for end < len(jobs) && ledger.GetSheddingClass(jobs[end].getRecord()) == ledger.GetSheddingClass(jobs[start].getRecord()) {
+		for end < len(jobs) && jobs[end].getSheddingKey().Class == jobs[start].getSheddingKey().Class {
 			end++
 		}
 		for index := start; index < end; index++ {
@@ -255,3 +255,7 @@ func computeSheddingGrants(jobs []*job, limit load) []load {
 
 // getRecord returns the last record of the task of an instance that has been started.
 func (j *job) getRecord() *ledgerpb.Task { return cmp.Or(j.task, j.origin) }
+
+func (j *job) getSheddingKey() ledger.SheddingKey {
+	return ledger.NewSheddingKey(j.getRecord(), ledger.GetRank(j.getRecord()))
+}

@@ -1366,75 +1366,6 @@ func (x *Verdict) GetDecidedAt() int64 {
 	return 0
 }
 
-// Segment is a constant reservation over [start, end).
-type Segment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Power         int64                  `protobuf:"varint,3,opt,name=power,proto3" json:"power,omitempty"`
-	Heat          int64                  `protobuf:"varint,4,opt,name=heat,proto3" json:"heat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Segment) Reset() {
-	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Segment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Segment) ProtoMessage() {}
-
-func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
-func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Segment) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Segment) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *Segment) GetPower() int64 {
-	if x != nil {
-		return x.Power
-	}
-	return 0
-}
-
-func (x *Segment) GetHeat() int64 {
-	if x != nil {
-		return x.Heat
-	}
-	return 0
-}
-
 // Task is the state of one request. It leaves memory when it finishes.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1502,14 +1433,24 @@ type Task struct {
 	// Only the reason and its quantities are set, and the cell unless the instance is evicted. Nil before version 3 of the directory.
 	PendingStop *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
 	// Since the last requeue, a stop has discarded an overrun of the job. False before version 3 of the directory.
-	HasLostOverrun bool `protobuf:"varint,141,opt,name=has_lost_overrun,json=hasLostOverrun,proto3" json:"has_lost_overrun,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	HasLostOverrun bool      `protobuf:"varint,141,opt,name=has_lost_overrun,json=hasLostOverrun,proto3" json:"has_lost_overrun,omitempty"`
+	Phase          Phase     `protobuf:"varint,200,opt,name=phase,proto3,enum=umbra.ledger.Phase" json:"phase,omitempty"`
+	Eviction       *Eviction `protobuf:"bytes,201,opt,name=eviction,proto3" json:"eviction,omitempty"`
+	// The rank with which the task last got or yielded a profile. Read it with ledger.GetRank.
+	Rank Rank `protobuf:"varint,202,opt,name=rank,proto3,enum=umbra.ledger.Rank" json:"rank,omitempty"`
+	// Set for an instance that runs without a reservation.
+	Lease *Lease `protobuf:"bytes,203,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The run time that the planner reserves in place of spec.duration, or 0.
+	EstimatedDuration int64 `protobuf:"varint,204,opt,name=estimated_duration,json=estimatedDuration,proto3" json:"estimated_duration,omitempty"`
+	// When the instance's reservation was last extended, or 0.
+	ExtendedAt    int64 `protobuf:"varint,205,opt,name=extended_at,json=extendedAt,proto3" json:"extended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1462,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1475,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1831,6 +1772,48 @@ func (x *Task) GetHasLostOverrun() bool {
 	return false
 }
 
+func (x *Task) GetPhase() Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Phase_PHASE_UNSPECIFIED
+}
+
+func (x *Task) GetEviction() *Eviction {
+	if x != nil {
+		return x.Eviction
+	}
+	return nil
+}
+
+func (x *Task) GetRank() Rank {
+	if x != nil {
+		return x.Rank
+	}
+	return Rank_RANK_UNSPECIFIED
+}
+
+func (x *Task) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *Task) GetEstimatedDuration() int64 {
+	if x != nil {
+		return x.EstimatedDuration
+	}
+	return 0
+}
+
+func (x *Task) GetExtendedAt() int64 {
+	if x != nil {
+		return x.ExtendedAt
+	}
+	return 0
+}
+
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
 // They save work and commit nothing. A new instance resumes from the last one.
 type Recovery struct {
@@ -1857,7 +1840,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1852,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1865,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -1948,7 +1931,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +1943,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +1956,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -2012,7 +1995,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2007,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2020,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -2079,7 +2062,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2074,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2087,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -2161,7 +2144,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2156,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2169,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -2262,7 +2245,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2257,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2270,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -2428,7 +2411,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2423,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2436,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -2497,7 +2480,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2492,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2505,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2603,7 +2586,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2598,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2611,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -2745,7 +2728,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2740,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2753,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -2895,7 +2878,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2890,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2903,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Object) GetId() uint64 {
@@ -3056,7 +3039,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3051,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3064,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -3137,7 +3120,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3132,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3145,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replica) GetCell() string {
@@ -3280,7 +3263,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3275,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3288,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cell) GetName() string {
@@ -3440,7 +3423,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3435,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3448,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -3500,7 +3483,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3495,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3508,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -3553,7 +3536,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3548,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3561,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -3619,7 +3602,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3614,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3627,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Agent) GetAddress() string {
@@ -3754,7 +3737,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3749,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3762,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -3962,7 +3945,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +3957,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +3970,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -4016,7 +3999,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4011,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4024,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4097,7 +4080,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4092,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4105,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4231,7 +4214,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4226,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4239,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4310,7 +4293,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4305,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4318,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Quota) GetTenant() string {
@@ -4422,7 +4405,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4417,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4430,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Setting) GetKey() string {
@@ -4485,7 +4468,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4480,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4493,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4545,7 +4528,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x8a\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x13umbra/v1/task.proto\"\x8a\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4660,12 +4643,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"[\n" +
-	"\aSegment\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd5\f\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xdd\x0e\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4719,7 +4697,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
 	"evictorIds\x129\n" +
 	"\fpending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\vpendingStop\x12)\n" +
-	"\x10has_lost_overrun\x18\x8d\x01 \x01(\bR\x0ehasLostOverrunB\f\n" +
+	"\x10has_lost_overrun\x18\x8d\x01 \x01(\bR\x0ehasLostOverrun\x12*\n" +
+	"\x05phase\x18\xc8\x01 \x01(\x0e2\x13.umbra.ledger.PhaseR\x05phase\x123\n" +
+	"\beviction\x18\xc9\x01 \x01(\v2\x16.umbra.ledger.EvictionR\beviction\x12'\n" +
+	"\x04rank\x18\xca\x01 \x01(\x0e2\x12.umbra.ledger.RankR\x04rank\x12*\n" +
+	"\x05lease\x18\xcb\x01 \x01(\v2\x13.umbra.ledger.LeaseR\x05lease\x12.\n" +
+	"\x12estimated_duration\x18\xcc\x01 \x01(\x03R\x11estimatedDuration\x12 \n" +
+	"\vextended_at\x18\xcd\x01 \x01(\x03R\n" +
+	"extendedAtB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -5029,7 +5014,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -5046,122 +5031,130 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Usage)(nil),             // 12: umbra.ledger.Usage
 	(*Ownership)(nil),         // 13: umbra.ledger.Ownership
 	(*Verdict)(nil),           // 14: umbra.ledger.Verdict
-	(*Segment)(nil),           // 15: umbra.ledger.Segment
-	(*Task)(nil),              // 16: umbra.ledger.Task
-	(*Recovery)(nil),          // 17: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 18: umbra.ledger.EngineFault
-	(*Image)(nil),             // 19: umbra.ledger.Image
-	(*Engine)(nil),            // 20: umbra.ledger.Engine
-	(*Restart)(nil),           // 21: umbra.ledger.Restart
-	(*Decision)(nil),          // 22: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 23: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 24: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 25: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 26: umbra.ledger.Move
-	(*Object)(nil),            // 27: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 28: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 29: umbra.ledger.Replica
-	(*Cell)(nil),              // 30: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 31: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 32: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 33: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 34: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 35: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 36: umbra.ledger.FormerPublisher
-	(*LimitStep)(nil),         // 37: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 38: umbra.ledger.Policy
-	(*Expiry)(nil),            // 39: umbra.ledger.Expiry
-	(*Quota)(nil),             // 40: umbra.ledger.Quota
-	(*Setting)(nil),           // 41: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 42: umbra.ledger.AuditRecord
-	nil,                       // 43: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 44: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
-	(v1.Outcome)(0),           // 48: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 49: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 50: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 51: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 52: umbra.v1.Output
+	(*Task)(nil),              // 15: umbra.ledger.Task
+	(*Recovery)(nil),          // 16: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 17: umbra.ledger.EngineFault
+	(*Image)(nil),             // 18: umbra.ledger.Image
+	(*Engine)(nil),            // 19: umbra.ledger.Engine
+	(*Restart)(nil),           // 20: umbra.ledger.Restart
+	(*Decision)(nil),          // 21: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 22: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 23: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 24: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 25: umbra.ledger.Move
+	(*Object)(nil),            // 26: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 27: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 28: umbra.ledger.Replica
+	(*Cell)(nil),              // 29: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 30: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 31: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 32: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 33: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 34: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 35: umbra.ledger.FormerPublisher
+	(*LimitStep)(nil),         // 36: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 37: umbra.ledger.Policy
+	(*Expiry)(nil),            // 38: umbra.ledger.Expiry
+	(*Quota)(nil),             // 39: umbra.ledger.Quota
+	(*Setting)(nil),           // 40: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
+	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 43: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 44: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 45: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 46: umbra.v1.ArrayElement
+	(*Segment)(nil),           // 47: umbra.ledger.Segment
+	(Phase)(0),                // 48: umbra.ledger.Phase
+	(*Eviction)(nil),          // 49: umbra.ledger.Eviction
+	(Rank)(0),                 // 50: umbra.ledger.Rank
+	(*Lease)(nil),             // 51: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 52: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 53: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 54: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 55: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 56: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	16, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	30, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	27, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	40, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	41, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	38, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	42, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	16, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	22, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	39, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	37, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
 	8,  // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	44, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	43, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	43, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	42, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	46, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	44, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	45, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	10, // 15: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	6,  // 16: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	47, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	46, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 18: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	44, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	43, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	7,  // 20: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
 	7,  // 21: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
 	0,  // 22: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 23: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 24: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	22, // 25: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	15, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	25, // 27: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	26, // 28: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	21, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	18, // 30: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	17, // 31: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	21, // 25: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	47, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	24, // 27: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 28: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	20, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	17, // 30: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 31: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
 	12, // 32: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
 	14, // 33: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	13, // 34: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	22, // 35: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
-	25, // 36: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	24, // 37: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	48, // 38: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	49, // 39: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	50, // 40: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	23, // 41: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 42: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	51, // 43: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	19, // 44: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	24, // 45: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	52, // 46: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	15, // 47: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	49, // 48: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	24, // 49: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	29, // 50: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	28, // 51: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	24, // 52: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	24, // 53: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	24, // 54: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	34, // 55: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 56: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	35, // 57: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 58: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 59: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	31, // 60: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	32, // 61: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	33, // 62: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	34, // 63: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	20, // 64: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	36, // 65: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	37, // 66: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 67: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	40, // 68: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	40, // 69: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	40, // 70: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	21, // 35: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
+	48, // 36: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	49, // 37: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	50, // 38: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	51, // 39: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	24, // 40: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 41: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	52, // 42: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	53, // 43: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	54, // 44: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 45: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 46: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	55, // 47: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 48: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 49: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	56, // 50: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	47, // 51: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	53, // 52: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 53: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 54: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 55: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 56: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 57: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 58: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 59: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 60: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 61: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	36, // 62: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 63: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 64: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 65: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 66: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 67: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 68: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 69: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 70: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	36, // 71: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 72: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	39, // 73: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	39, // 74: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5169,14 +5162,15 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_ledger_ledgerpb_lifecycle_proto_init()
+	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
