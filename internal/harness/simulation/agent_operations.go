@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -28,6 +31,8 @@ type storedVersion struct {
 	content   *ledgerpb.Content
 	state     jobState
 	isCorrupt bool
+	// label is the version's entry in an inventory. A pre-copy has none.
+	label *ledgerpb.StoredVersion
 }
 
 // findIntactVersion returns the copy of content if it can be read, or nil.
@@ -38,6 +43,15 @@ func (d *cellDisk) findIntactVersion(id uint64, content *ledgerpb.Content) *stor
 		}
 	}
 	return nil
+}
+
+func (d *cellDisk) listLabels() (labels []*ledgerpb.StoredVersion) {
+	for _, version := range slices.Concat(listByKey(d.objects)...) {
+		if version.label != nil {
+			labels = append(labels, version.label)
+		}
+	}
+	return labels
 }
 
 // countMissingBytes returns the part of a version's state that is in no version on the disk.
@@ -112,7 +126,12 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 	case core.OperationCapture:
 		return a.captureJob(operation)
 	case core.OperationStop:
+		if checker := a.cell.shard.contention; checker != nil && a.jobs[id] != nil {
+			checker.checkSaveTime(a.jobs[id])
+		}
 		delete(a.jobs, id)
+	case core.OperationList:
+		return core.Result{Versions: a.cell.disk.listLabels()}
 	case core.OperationCheck:
 		isStored := slices.ContainsFunc(a.cell.disk.objects[id], func(version *storedVersion) bool {
 			return ledger.CompareVersions(version.content, operation.Content) == 0 && (!version.isCorrupt || !operation.Scrub)
@@ -121,7 +140,7 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 			return core.Result{Status: core.StatusLost}
 		}
 		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool {
-			return ledger.CompareVersions(content, operation.Content) < 0 && ledger.CompareVersions(content, operation.Retained) != 0
+			return !operation.KeepsVersions && ledger.CompareVersions(content, operation.Content) < 0 && ledger.CompareVersions(content, operation.Retained) != 0
 		})
 	case core.OperationProbe:
 		if a.cell.disk.isFull {
@@ -152,6 +171,9 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 		}
 	}
 	a.jobs[operation.ID] = started
+	if checker := a.cell.shard.contention; checker != nil {
+		checker.checkRestart(started)
+	}
 	return core.Result{Content: content}
 }
 
@@ -183,8 +205,28 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 		result.Outputs = []*umbrav1.Output{a.stageOutput(&state)}
 	}
 	result.Content.ResultTree = []byte("tree:" + state.lastDigest)
-	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: state})
+	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: state, label: newLabel(operation, result)})
+	if checker := a.cell.shard.contention; checker != nil {
+		checker.savedRunTimes[getVersionKey(operation.ID, result.Content)] = state.runTime
+	}
 	return result
+}
+
+// newLabel returns the label of the version that capture has stored with result, or nil for a pre-copy.
+func newLabel(capture *core.Operation, result core.Result) *ledgerpb.StoredVersion {
+	if capture.Purpose == core.PurposePrecopy {
+		return nil
+	}
+	exit := proto.CloneOf(capture.Exit)
+	if exit != nil {
+		exit.Failure = cmp.Or(exit.Failure, result.Failure)
+	}
+	return &ledgerpb.StoredVersion{
+		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit,
+		Checkpoint: &ledgerpb.Checkpoint{
+			Content: result.Content, WorkDone: capture.WorkDone, OutputCount: capture.OutputCount + uint64(len(result.Outputs)), OutputsAheadCount: result.OutputsAheadCount,
+		},
+	}
 }
 
 // stageOutput returns the output that follows the last one of state, and records it there.

@@ -51,6 +51,7 @@ func (c *cell) replaceDisk() {
 func (c *cell) start() {
 	if c.agent == nil || !c.agent.IsAlive() {
 		c.agent = startAgent(c)
+		c.agent.core.SetSensorLost(false)
 	}
 }
 

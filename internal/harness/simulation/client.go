@@ -46,10 +46,15 @@ func (w *fleetWorkload) beginCall(subject any) (call *openCall, end func() bool)
 
 // retryLater is a client's retry after a retryable error.
 func (w *fleetWorkload) retryLater(description string, retry func()) {
+	w.callLater(description, w.DrawDuration(0, 3*callTimeout), retry)
+}
+
+// callLater runs call after delay. The run does not end before then.
+func (w *fleetWorkload) callLater(description string, delay time.Duration, call func()) {
 	_, end := w.beginCall(description)
-	w.Schedule(w.DrawDuration(0, 3*callTimeout), func() {
+	w.Schedule(delay, func() {
 		end()
-		retry()
+		call()
 	})
 }
 
@@ -88,14 +93,14 @@ func (w *fleetWorkload) execute(from string, shard *ledgerChecker, command *ledg
 
 // query reads the records of requests on any replica, until it has an answer, and checks that the read is linearizable.
 func (w *fleetWorkload) query(shard *ledgerChecker, requests []*request, onResult func(queryResult)) {
-	minRevisions := make([]uint64, len(requests))
+	minRevisions, restoreCount := make([]uint64, len(requests)), shard.restoreCount
 	for index, r := range requests {
 		minRevisions[index] = shard.findTask(r.key.RequestId).GetRevision()
 	}
 	w.repeatUntilEnded("a read", func(end func() bool) {
 		w.readServer(world.DrawOne(w.World, w.servers...), shard, requests, func(result queryResult) {
 			for index, task := range result.tasks {
-				if w.counters["task reads"]++; task.GetRevision() < minRevisions[index] {
+				if w.counters["task reads"]++; task.GetRevision() < minRevisions[index] && shard.restoreCount == restoreCount {
 					w.Failf("P1, P5: a read of %s was answered with {%v} after revision %d had been committed", requests[index].key.RequestId, task, minRevisions[index])
 				}
 			}
@@ -127,18 +132,23 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 		spec.MemoryBytes = memoryBytes / 100 * world.DrawOne[int64](w.World, 0, 30, 60, 90)
 	}
 	if w.DrawPercent(30) {
-		spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
-		if spec.Duration%2 == 0 {
-			spec.StopSignal, spec.StopGracePeriod = "SIGTERM", 1_000
-		}
-		spec.MaxDuration *= world.DrawOne[int64](w.World, 1, 2)
-		spec.MayOverrun = spec.MaxDuration == spec.Duration && w.DrawPercent(80)
-		spec.CheckpointMode = world.DrawOne(w.World, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC)
-		if w.DrawPercent(40) {
-			spec.StopSignal, spec.StopGracePeriod = "SIGTERM", world.DrawOne[int64](w.World, 300, 2_000)
-		}
+		w.addProgram(spec)
 	}
 	return spec
+}
+
+// addProgram makes spec that of an exec job.
+func (w *fleetWorkload) addProgram(spec *ledgerpb.Spec) {
+	spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
+	if spec.Duration%2 == 0 {
+		spec.StopSignal, spec.StopGracePeriod = "SIGTERM", 1_000
+	}
+	spec.MaxDuration *= world.DrawOne[int64](w.World, 1, 2)
+	spec.MayOverrun = spec.MaxDuration == spec.Duration && w.DrawPercent(80)
+	spec.CheckpointMode = world.DrawOne(w.World, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC)
+	if w.DrawPercent(40) {
+		spec.StopSignal, spec.StopGracePeriod = "SIGTERM", world.DrawOne[int64](w.World, 300, 2_000)
+	}
 }
 
 // submitRequest creates a task without a group.
@@ -180,7 +190,7 @@ func (w *fleetWorkload) submitWithCalls(r *request) {
 }
 
 func (w *fleetWorkload) addRequest() *request {
-	key := &ledgerpb.TaskKey{Tenant: world.DrawOne(w.World, "a", "b", "c"), RequestId: fmt.Sprint("r", len(w.requests))}
+	key := &ledgerpb.TaskKey{Tenant: world.DrawOne(w.World, w.tenants...), RequestId: fmt.Sprint("r", len(w.requests))}
 	w.requests = append(w.requests, &request{key: key})
 	return w.requests[len(w.requests)-1]
 }
@@ -188,10 +198,10 @@ func (w *fleetWorkload) addRequest() *request {
 // callAboutTask executes a command, and checks that its answer is committed and no
 // older than what had been committed when the call began.
 func (w *fleetWorkload) callAboutTask(r *request, shard *ledgerChecker, command *ledgerpb.Command, onResult func(*ledgerpb.Result)) {
-	minRevision := shard.findTask(r.key.RequestId).GetRevision()
+	minRevision, restoreCount := shard.findTask(r.key.RequestId).GetRevision(), shard.restoreCount
 	w.execute(clientHost, shard, command, func(result *ledgerpb.Result) {
 		isStale := result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND && minRevision > 0 || result.Task != nil && result.Task.Revision < minRevision
-		if isStale {
+		if isStale && shard.restoreCount == restoreCount {
 			w.Failf("P1, P5: {%v} was answered with {%v}, although revision %d had been committed", command, result, minRevision)
 		}
 		if result.Task != nil && command.GetExplain() == nil {

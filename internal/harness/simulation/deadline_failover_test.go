@@ -33,7 +33,7 @@ func TestRejectionsCommitBeforeTheirDeadlinesAcrossAFailover(t *testing.T) {
 			runFleetScript(t, func(f scriptedFleet) {
 				policy := &ledgerpb.Policy{ApprovalThreshold: 1}
 				f.fleet.execute(clientHost, f.shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}, func(*ledgerpb.Result) {})
-				f.waitUntil(time.Minute, "every task needs approval", func() bool { return f.shard.approvalThreshold > 0 })
+				f.waitUntil(time.Minute, "every task needs approval", func() bool { return f.shard.policy.GetApprovalThreshold() > 0 })
 				var requests []*request
 				for index := range taskCount {
 					requests = append(requests, f.submitJobs(1, time.Millisecond, 4*time.Second+time.Duration(index)*deadlineInterval)...)

@@ -32,6 +32,9 @@ type fleetWorkload struct {
 	// linkRate is in bytes a second.
 	linkRate      int64
 	demandsMemory bool
+	tenants       []string
+	// programEventDivisor divides the rates at which programs fail and request checkpoints.
+	programEventDivisor int
 
 	// requests lists them all from the start, and views every revision of the directory so far.
 	requests    []*request
@@ -41,8 +44,10 @@ type fleetWorkload struct {
 	watchers    []*watcher
 }
 
-func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
+// newEmptyFleet returns a fleet without cells, and without a directory.
+func newEmptyFleet(c *cluster, shardCount int) *fleetWorkload {
 	w := &fleetWorkload{cluster: c, linkRate: 100_000_000, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
+	w.tenants, w.programEventDivisor = []string{"a", "b", "c"}, 1
 	c.tickInterval, c.otherHosts = 25*time.Millisecond, []string{clientHost}
 	for len(c.groups) < shardCount {
 		c.addGroup()
@@ -52,16 +57,26 @@ func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
 		shard := newLedgerChecker(group, owners)
 		group.onEntry = shard.applyEntry
 		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
+	}
+	return w
+}
+
+func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
+	w := newEmptyFleet(c, shardCount)
+	for _, shard := range w.shards {
 		platformCount, cellsPerPlatform := 2+c.Random.IntN(2)/max(1, shardCount-1), 2+c.Random.IntN(2)/shardCount
 		for index := range platformCount * cellsPerPlatform {
-			platform := fmt.Sprint("p", 10*int(group.id)+index/cellsPerPlatform)
-			cell := &cell{fleet: w, shard: shard, name: fmt.Sprint(platform, "-c", index%cellsPerPlatform), platform: platform, limitPercent: 100}
-			cell.replaceDisk()
-			w.cells, c.otherHosts = append(w.cells, cell), append(c.otherHosts, cell.name)
+			w.addCell(shard, fmt.Sprint("p", 10*int(shard.id)+index/cellsPerPlatform), index%cellsPerPlatform)
 		}
 	}
 	w.addView(0, w.drawHomes(), nil)
 	return w
+}
+
+func (w *fleetWorkload) addCell(shard *ledgerChecker, platform string, index int) {
+	added := &cell{fleet: w, shard: shard, name: fmt.Sprint(platform, "-c", index), platform: platform, limitPercent: 100}
+	added.replaceDisk()
+	w.cells, w.otherHosts = append(w.cells, added), append(w.otherHosts, added.name)
 }
 
 // findCell returns the named cell, or nil.

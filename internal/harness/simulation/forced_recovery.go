@@ -61,8 +61,8 @@ func (w *recoveryWorkload) forceRecovery(chosen *server) {
 }
 
 // addMember takes one step toward making every server a voter, as the servers' reconciler does.
-func (w *recoveryWorkload) addMember() {
-	leader, name := w.findLeader(0), world.DrawOne(w.World, w.servers...).name
+func (c *cluster) addMember() {
+	leader, name := c.findLeader(0), world.DrawOne(c.World, c.servers...).name
 	if leader == nil {
 		return
 	}

@@ -26,6 +26,8 @@ type job struct {
 	hasRun      bool
 	hasExited   bool
 	isSignalled bool
+	// poweredGraceTime is for how long the program has run since its stop signal. runTimeAtResponse is its runTime at its next checkpoint request, or 0.
+	poweredGraceTime, runTimeAtResponse time.Duration
 	// An exec job waits while it has a requestID. requestedDigest is its last output before the request.
 	requestID       uint64
 	requestedDigest string
@@ -54,16 +56,26 @@ func (a *agent) runPrograms() {
 			continue
 		}
 		job.runTime += time.Duration(job.share * float64(programInterval))
+		if job.isSignalled {
+			job.poweredGraceTime += programInterval
+		}
 		neededPercent := [...]int64{50, 90, 130, 300}[task.Id%4]
-		switch isFailing := w.DrawPercent(2); {
+		switch isFailing := w.drawProgramEvent(2); {
 		case isFailing:
 			a.endProgram(job, driver.Exit{Code: 1})
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			a.endProgram(job, driver.Exit{})
-		case w.DrawPercent(5) || job.isSignalled && w.DrawPercent(30):
+		case w.drawProgramEvent(5) || job.isSignalled && w.DrawPercent(30):
 			job.requestID, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
+			if job.isSignalled && job.runTimeAtResponse == 0 {
+				job.runTimeAtResponse = job.runTime
+			}
 		}
 	}
+}
+
+func (w *fleetWorkload) drawProgramEvent(percent int) bool {
+	return w.Random.IntN(100*w.programEventDivisor) < percent
 }
 
 // endProgram reports the end of a program at once, and its exit after the time that a sandbox takes to close.

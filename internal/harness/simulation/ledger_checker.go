@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -43,9 +44,15 @@ type ledgerChecker struct {
 	cancelledAt     map[string]uint64
 	// openCancellations counts the unanswered cancellations by request ID.
 	openCancellations map[string]int
-	// heldRequests has the request IDs that were admitted above the committed approvalThreshold, and approvedRequests those whose approval was sent.
+	// heldRequests has the request IDs that were admitted above the committed approval threshold, and approvedRequests those whose approval was sent.
 	heldRequests, approvedRequests map[string]bool
-	approvalThreshold              int64
+	policy                         *ledgerpb.Policy
+	quotas                         map[string]*ledgerpb.Quota
+	restoreCount                   int
+	// lostRecords holds each task's last record before a restore. It is nil unless the shard is reconciling.
+	lostRecords map[uint64]*ledgerpb.Task
+	// contention is nil except in the contention workload.
+	contention *contentionChecker
 	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.
 	evictedForWindow []*ledgerpb.Task
 	// publishedLimits holds each cell's publications, in order.
@@ -60,7 +67,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
-		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{},
+		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
 		openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
@@ -84,7 +91,8 @@ func (l *ledgerChecker) findTask(requestID string) *ledgerpb.Task {
 func (l *ledgerChecker) checkCommitted(observer string, tasks ...*ledgerpb.Task) {
 	for _, task := range tasks {
 		revisions := l.revisions[task.Id]
-		if task.Revision == 0 || task.Revision > uint64(len(revisions)) || !isSameRevision(task, revisions[task.Revision-1]) {
+		index, isFound := slices.BinarySearchFunc(revisions, task, func(a, b *ledgerpb.Task) int { return cmp.Compare(a.Revision, b.Revision) })
+		if !isFound || !isSameRevision(task, revisions[index]) {
 			l.cluster.Failf("P1, P5: %s shows a record that was never committed: %v", observer, task)
 		}
 	}
@@ -107,27 +115,21 @@ func (l *ledgerChecker) applyEntry(data []byte) {
 
 func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	c := l.cluster
-	l.sequence++
-	if transaction.Sequence != l.sequence || transaction.Time < l.time && (!transaction.RewindsTime || c.wrongTimeUntil == 0) {
-		c.Failf("order: transaction %d at %d follows %d at %d", transaction.Sequence, transaction.Time, l.sequence-1, l.time)
+	if transaction.Sequence != l.sequence+1 || transaction.Time < l.time && (!transaction.RewindsTime || c.wrongTimeUntil == 0) {
+		c.Failf("order: transaction %d at %d follows %d at %d", transaction.Sequence, transaction.Time, l.sequence, l.time)
 	}
-	l.time, l.transactions = transaction.Time, append(l.transactions, transaction)
 	c.counters["transactions committed"]++
-	l.recordCall(transaction.Audit.GetCallId())
+	l.recordTransaction(transaction)
 	var changedCells []string
 	for _, cell := range transaction.Cells {
 		c.Logf("ledger %d #%d: cell %v", l.id, l.sequence, cell)
-		l.cells[cell.Name], changedCells = cell, append(changedCells, cell.Name)
+		changedCells = append(changedCells, cell.Name)
 		l.checkLimits(cell)
 	}
 	for _, object := range transaction.Objects {
 		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
-		l.objects[object.Id] = object
 	}
-	if transaction.Policy != nil {
-		l.approvalThreshold = transaction.Policy.ApprovalThreshold
-	}
-	l.recordCancellations(transaction)
+	l.recordRaisedCounters(transaction.RequeuedTask)
 	l.checkPreemptions(transaction)
 	for _, task := range transaction.Tasks {
 		c.Logf("ledger %d #%d: %v", l.id, l.sequence, taskSummary{task})
@@ -139,6 +141,33 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 		l.checkBudget(l.cells[name])
 		l.checkMemory(name)
 	}
+	l.checkRestoreEnd(transaction)
+	if l.contention != nil {
+		l.contention.observeTransaction()
+	}
+}
+
+// recordTransaction records everything in transaction but its tasks.
+func (l *ledgerChecker) recordTransaction(transaction *ledgerpb.Transaction) {
+	l.sequence, l.time, l.transactions = transaction.Sequence, transaction.Time, append(l.transactions, transaction)
+	l.policy = cmp.Or(transaction.Policy, l.policy)
+	for _, cell := range transaction.Cells {
+		l.cells[cell.Name] = cell
+	}
+	for _, object := range transaction.Objects {
+		l.objects[object.Id] = object
+	}
+	for _, quota := range transaction.Quotas {
+		l.quotas[quota.Tenant] = quota
+	}
+	l.recordCall(transaction.Audit.GetCallId())
+	l.recordCancellations(transaction)
+}
+
+// getQuota returns the limits on the running power and the reserved work of tenant. 0 is unlimited.
+func (l *ledgerChecker) getQuota(tenant string) (power, work int64) {
+	own, shared := l.quotas[tenant], l.policy.GetDefaultQuota()
+	return cmp.Or(own.GetRunningPower(), shared.GetRunningPower()), cmp.Or(own.GetReservedWork(), shared.GetReservedWork())
 }
 
 // checkPreemptions checks that each task that is preempted in the transaction yields to one that gains a reservation on its cell there.
@@ -207,9 +236,14 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	if submission.IsPointer(old) && old.OwnerShard == uint32(l.id) && !submission.IsPointer(task) {
 		old = nil // A shard's pointer to itself only holds the request ID until the task arrives.
 	}
+	if c.IsTracing() && !proto.Equal(old.GetSpec(), task.Spec) {
+		c.Logf("ledger %d #%d: task %d %s has the spec {%v} and the tenant %s", l.id, l.sequence, task.Id, task.RequestId, task.Spec, task.Tenant)
+	}
 	switch {
 	case old != nil && old.Id != task.Id:
 		c.Failf("P1: request %s has the tasks %d and %d", task.RequestId, old.Id, task.Id)
+	case l.isReconciling():
+		// The ledger repeats lost changes, and adopts versions of earlier epochs. checkRestoreEnd checks the outcome.
 	case old != nil && !isLive(old) && !l.takeRequeue(old, task):
 		c.Failf("P1: task %d changed after it finished", task.Id)
 	case task.Revision != old.GetRevision()+1 || task.Epoch < old.GetEpoch():
@@ -223,11 +257,20 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkResult(old, task)
 		l.checkCheckpoint(old, task)
 	}
+	if l.contention != nil {
+		l.contention.observeTask(old, task)
+	}
+	l.recordTask(task)
+	if !isLive(task) {
+		c.counters["tasks: "+task.Status.String()]++
+	}
+}
+
+func (l *ledgerChecker) recordTask(task *ledgerpb.Task) {
 	l.recordOwner(task)
 	l.taskIDs[task.RequestId], l.revisions[task.Id], l.liveTasks[task.Id] = task.Id, append(l.revisions[task.Id], task), task
 	if !isLive(task) {
 		delete(l.liveTasks, task.Id)
-		c.counters["tasks: "+task.Status.String()]++
 	}
 }
 

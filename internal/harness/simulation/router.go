@@ -113,14 +113,14 @@ func (r *request) newSubmission(view *directory.View) *ledgerpb.SubmitCommand {
 
 // findOwner calls onFound with the shard that decides the request, unless there is none yet.
 func (w *fleetWorkload) findOwner(r *request, view *directory.View, onFound func(*ledgerChecker)) {
-	mustExist := r.isAcknowledged
+	mustExist, restoreCount := r.isAcknowledged, w.shards[0].restoreCount
 	w.runOnServer(view, func(ctx context.Context, router *submission.Router) {
 		switch _, owner, err := router.QueryTask(ctx, r.key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: r.key}}); {
 		case err == nil:
 			onFound(w.shards[owner])
 		case status.Code(err) == codes.Unavailable:
 			w.retryLater("a lookup", func() { w.findOwner(r, w.drawView(), onFound) })
-		case mustExist:
+		case mustExist && w.shards[0].restoreCount == restoreCount:
 			w.Failf("P1: the acknowledged request %s was not found by slot table %d: %v", r.key.RequestId, view.SlotTableVersion, err)
 		}
 	})

@@ -52,7 +52,12 @@ func (s *shardStore) Append(commit store.Commit) {
 	}
 }
 
-func (s *shardStore) WrittenSequence() uint64 { return uint64(len(s.written)) }
+func (s *shardStore) WrittenSequence() uint64 {
+	if len(s.written) == 0 {
+		return 0
+	}
+	return s.written[len(s.written)-1].Sequence
+}
 
 func (s *shardStore) DurableIndex() uint64 { return s.durableIndex }
 
@@ -93,7 +98,7 @@ func findLastRecord(transactions []*ledgerpb.Transaction, requestID string) *led
 }
 
 func (s *shardStore) Load(visit func(ledger.StoredRecords)) (consensus.Position, error) {
-	header, settings := &ledgerpb.Transaction{}, map[string]*ledgerpb.Setting{}
+	header, settings, quotas := &ledgerpb.Transaction{}, map[string]*ledgerpb.Setting{}, map[string]*ledgerpb.Quota{}
 	cells, tasks, objects := map[string]*ledgerpb.Cell{}, map[uint64]*ledgerpb.Task{}, map[uint64]*ledgerpb.Object{}
 	for _, transaction := range s.transactions {
 		header.Sequence, header.Time = transaction.Sequence, transaction.Time
@@ -102,6 +107,9 @@ func (s *shardStore) Load(visit func(ledger.StoredRecords)) (consensus.Position,
 		}
 		for _, setting := range transaction.Settings {
 			settings[setting.Key] = setting
+		}
+		for _, quota := range transaction.Quotas {
+			quotas[quota.Tenant] = quota
 		}
 		for _, cell := range transaction.Cells {
 			cells[cell.Name] = cell
@@ -113,7 +121,7 @@ func (s *shardStore) Load(visit func(ledger.StoredRecords)) (consensus.Position,
 			objects[object.Id] = object
 		}
 	}
-	header.Cells = listByKey(cells)
+	header.Cells, header.Quotas = listByKey(cells), listByKey(quotas)
 	header.Settings = slices.DeleteFunc(listByKey(settings), func(setting *ledgerpb.Setting) bool { return len(setting.Value) == 0 })
 	visit(ledger.StoredRecords{Transaction: header})
 	visit(ledger.StoredRecords{Transaction: &ledgerpb.Transaction{

@@ -30,6 +30,8 @@ const (
 	WorkloadFleet Workload = "fleet"
 	// WorkloadEviction is WorkloadFleet with tasks that also compete for memory.
 	WorkloadEviction Workload = "eviction"
+	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
+	WorkloadContention Workload = "contention"
 )
 
 // Counters counts what happened in a run, by name. They show that the faults bite
@@ -87,11 +89,19 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = fleet
 		faultDuration = fleetFaultDuration
 		recoveryTimeout = 90 * time.Second
+	case WorkloadContention:
+		cluster.workload = newContentionWorkload(cluster)
+		faultDuration = contentionLoadDuration
+		recoveryTimeout = 3 * time.Minute
 	default:
 		panic(fmt.Sprintf("unknown workload %q", kind))
 	}
 	cluster.start()
-	injector := startInjector(cluster, cluster.workload.startLoad())
+	injector := &injector{cluster: cluster}
+	// The contention workload injects its few faults itself.
+	if faults := cluster.workload.startLoad(); kind != WorkloadContention {
+		injector = startInjector(cluster, faults)
+	}
 	w.RunUntil(faultDuration, nil)
 
 	injector.repairAll()

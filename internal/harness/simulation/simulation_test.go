@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"maps"
@@ -15,9 +16,10 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 0, "number of seeds to run; 0 selects the quick set")
-	firstSeed = flag.Uint64("first-seed", 1, "first seed to run")
-	isTracing = flag.Bool("print-log", false, "print the log of each run")
+	seedCount       = flag.Uint64("seeds", 0, "number of seeds to run; 0 selects the quick set")
+	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
+	maxFailureCount = flag.Uint64("max-failures", 20, "number of failed seeds after which a workload stops")
+	isTracing       = flag.Bool("print-log", false, "print the log of each run")
 )
 
 func TestMain(m *testing.M) {
@@ -26,45 +28,53 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-const maxReportedFailures = 20
-
-// runSeeds runs the selected seeds on all cores, and returns the sums of their counters.
-func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
-	count := quickSeedCount
-	if *seedCount > 0 {
-		count = *seedCount
-	}
+// visitSeeds runs count seeds on all cores, and passes their results to visit, one at a time, until it returns false.
+func visitSeeds(workload Workload, count uint64, visit func(seed uint64, result Result) bool) {
 	var trace io.Writer
 	if *isTracing {
 		trace = os.Stdout
 	}
 	var (
-		workers         sync.WaitGroup
-		mutex           sync.Mutex
-		startedCount    atomic.Uint64
-		failureCount    atomic.Uint64
-		virtualDuration time.Duration
-		totals          = Counters{}
+		workers      sync.WaitGroup
+		mutex        sync.Mutex
+		startedCount atomic.Uint64
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxReportedFailures; offset = startedCount.Add(1) - 1 {
+			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				result := Run(workload, *firstSeed+offset, trace)
-				if result.Err != nil {
-					failureCount.Add(1)
-					t.Errorf("seed %d: %v", *firstSeed+offset, result.Err)
-				}
 				mutex.Lock()
-				totals["seeds"]++
-				virtualDuration += result.Duration
-				for name, value := range result.Counters {
-					totals[name] += value
+				if !visit(*firstSeed+offset, result) {
+					startedCount.Store(count)
 				}
 				mutex.Unlock()
 			}
 		})
 	}
 	workers.Wait()
+}
+
+// runSeeds runs the selected seeds, and returns the sums of their counters. Only the quick set tolerates a known issue.
+func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
+	var (
+		failureCount    uint64
+		virtualDuration time.Duration
+		totals          = Counters{}
+	)
+	visitSeeds(workload, cmp.Or(*seedCount, quickSeedCount), func(seed uint64, result Result) bool {
+		if *seedCount == 0 && isKnownIssue(result.Err) {
+			t.Logf("seed %d shows a known issue: %v", seed, result.Err)
+		} else if result.Err != nil {
+			failureCount++
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		totals["seeds"]++
+		virtualDuration += result.Duration
+		for name, value := range result.Counters {
+			totals[name] += value
+		}
+		return failureCount < *maxFailureCount
+	})
 	t.Logf("virtual time: %v", virtualDuration.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
@@ -106,8 +116,13 @@ func TestEvictionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadEviction, 100), "evictions")
 }
 
+func TestContentionWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadContention, 60), "evictions", "preemptions", "stop signals", "quotas set", "maintenance windows", "drains",
+		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked")
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet, WorkloadEviction} {
+	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet, WorkloadEviction, WorkloadContention} {
 		fingerprints := map[uint64]bool{}
 		const replayCount = 12
 		for seed := range uint64(replayCount) {

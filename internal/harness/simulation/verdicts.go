@@ -39,7 +39,7 @@ func (l *ledgerChecker) checkCancellation(task *ledgerpb.Task) {
 // checkApproval checks that a task that was submitted or requeued above the approval threshold starts only after an approval.
 func (l *ledgerChecker) checkApproval(old, task *ledgerpb.Task) {
 	if !isLive(old) {
-		l.heldRequests[task.RequestId] = l.approvalThreshold > 0 && task.Spec.GetPower() > l.approvalThreshold
+		l.heldRequests[task.RequestId] = l.policy.GetApprovalThreshold() > 0 && task.Spec.GetPower() > l.policy.GetApprovalThreshold()
 	}
 	if task.Status != ledgerpb.Status_STATUS_STARTED || old.GetStatus() == task.Status || !l.heldRequests[task.RequestId] {
 		return

@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// disturbanceRecoveryTime is for how long after its repair a fault or a cut excuses a loss.
+	disturbanceRecoveryTime = 10 * time.Second
+	// maxSaveTime bounds, in milliseconds, the save time of any job of the contention workload.
+	maxSaveTime = 12_000
+	// rejectionMargin is the milliseconds before its deadline at which a task stops waiting.
+	rejectionMargin = 3_000
+	// startMargin bounds, in milliseconds, the padding of a profile and the stop of the jobs that it displaces.
+	startMargin = 2_000
+)
+
+// contentionChecker checks who loses what to whom. It compares what happens to the jobs
+// on the cells with the specs, statuses and reservations, and reads no other state of the planner.
+type contentionChecker struct {
+	shard       *ledgerChecker
+	tenantCount int64
+	// disturbedUntil is when the last fault or cut ceases to excuse a loss.
+	disturbedUntil time.Duration
+	histories      map[uint64]*taskHistory
+	// savedRunTimes holds the run time that each captured version includes.
+	savedRunTimes map[versionKey]time.Duration
+}
+
+// taskHistory is what has happened to a task since its submission or its last requeue.
+type taskHistory struct {
+	// admittedAt is the ledger time of that submission or requeue.
+	admittedAt int64
+	// instance is the last one that a cell has started, at startedAt, or nil.
+	instance                  *job
+	firstStartedAt, startedAt time.Duration
+	// wasDrained is set if its cell has been draining since then.
+	wasDrained bool
+	// displacerIDs lists the tasks that have each explained one restart.
+	displacerIDs            []uint64
+	unexplainedRestartCount int
+	// feasibleSince is the ledger time since which only lower ranks have been in the way of the critical task, or 0.
+	feasibleSince int64
+}
+
+func newContentionChecker(shard *ledgerChecker, tenantCount int) *contentionChecker {
+	return &contentionChecker{shard: shard, tenantCount: int64(tenantCount), histories: map[uint64]*taskHistory{}, savedRunTimes: map[versionKey]time.Duration{}}
+}
+
+// recordDisturbance notes a fault or a cut that begins now, and lasts for duration.
+func (c *contentionChecker) recordDisturbance(duration time.Duration) {
+	c.disturbedUntil = max(c.disturbedUntil, c.shard.cluster.Now()+duration+disturbanceRecoveryTime)
+	for _, history := range c.histories {
+		history.feasibleSince = 0
+	}
+}
+
+func (c *contentionChecker) isDisturbed() bool { return c.shard.cluster.Now() < c.disturbedUntil }
+
+// observeTask is called before task replaces old, which may be nil.
+func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
+	if !isLive(old) {
+		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time}
+	}
+	if !isLive(old) || old.Spec.Revision != task.Spec.Revision {
+		c.histories[task.Id].feasibleSince = 0
+		c.updateFeasibility(task)
+	}
+	if task.Status == ledgerpb.Status_STATUS_REJECTED {
+		c.checkRejection(task)
+	}
+}
+
+// observeTransaction is called after all records of a transaction have been replaced.
+func (c *contentionChecker) observeTransaction() {
+	for _, task := range c.shard.liveTasks {
+		c.updateFeasibility(task)
+		if c.shard.cells[task.Cell].GetDraining() {
+			c.histories[task.Id].wasDrained = true
+		}
+	}
+}
+
+// checkRestart checks that the restarts of a task are bounded. Faults and drains explain any number, and every other task explains one.
+// Beyond those and its attempts, a task restarts at most once for each doubling of its duration that its deadline allows.
+func (c *contentionChecker) checkRestart(started *job) {
+	task, history, cluster := started.task, c.histories[started.task.Id], c.shard.cluster
+	previous, previousStart, wasDrained := history.instance, history.startedAt, history.wasDrained
+	history.instance, history.startedAt, history.wasDrained = started, cluster.Now(), false
+	if previous == nil {
+		history.firstStartedAt = cluster.Now()
+		return
+	}
+	if previousStart < c.disturbedUntil || wasDrained {
+		return
+	}
+	cluster.counters["restarts checked"]++
+	for _, other := range listByKey(c.histories) {
+		if other != history && other.instance != nil && other.startedAt > previousStart &&
+			c.sharesBudget(other.instance.task, previous.task) && !slices.Contains(history.displacerIDs, other.instance.task.Id) {
+			history.displacerIDs = append(history.displacerIDs, other.instance.task.Id)
+			return
+		}
+	}
+	history.unexplainedRestartCount++
+	doublingCount := bits.Len64(uint64((task.Spec.Deadline - history.admittedAt) / task.Spec.Duration))
+	if limit := int(task.Spec.MaxAttempts) - 1 + doublingCount; history.unexplainedRestartCount > limit {
+		cluster.Failf("restarts: %v has restarted %d times without a fault, a drain or a new competitor, expected at most %d", taskSummary{task}, history.unexplainedRestartCount, limit)
+	}
+}
+
+// sharesBudget reports whether other competes with task for its cell or for a quota.
+func (c *contentionChecker) sharesBudget(other, task *ledgerpb.Task) bool {
+	power, work := c.shard.getQuota(task.Tenant)
+	return other.Cell == task.Cell || other.Move.GetTarget() == task.Cell || other.Tenant == task.Tenant && power+work > 0
+}
+
+// checkSaveTime checks that a program which can save its state loses no work when it is stopped,
+// unless a fault, a cut, its own deadline or a higher-ranked task leaves no time for the save.
+func (c *contentionChecker) checkSaveTime(stopped *job) {
+	task, cluster := c.shard.findTask(stopped.task.RequestId), c.shard.cluster
+	isAutomatic := stopped.task.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+	hasEnded := stopped.hasExited || !isLive(task) || task.FailedAttempts != stopped.task.FailedAttempts || task.RequeueCount != stopped.task.RequeueCount
+	if c.isDisturbed() || hasEnded || !isAutomatic && task.Spec.StopSignal == "" {
+		return
+	}
+	cluster.counters["saves checked"]++
+	expectedRunTime := stopped.runTime
+	switch {
+	case isAutomatic:
+	case stopped.runTimeAtResponse > 0:
+		expectedRunTime = stopped.runTimeAtResponse
+	case stopped.isSignalled && stopped.poweredGraceTime+programInterval >= time.Duration(task.Spec.StopGracePeriod)*time.Millisecond:
+		return // The program has ignored its signal.
+	}
+	resumePoint := task.Checkpoint
+	if points := task.Recovery.GetPoints(); len(points) > 0 {
+		resumePoint = points[len(points)-1]
+	}
+	lostTime := expectedRunTime - c.savedRunTimes[getVersionKey(task.Id, resumePoint.GetContent())]
+	if lostTime <= 0 || task.Spec.Deadline-c.shard.time < maxSaveTime {
+		return
+	}
+	for _, other := range c.shard.liveTasks {
+		if other.Id != task.Id && c.sharesBudget(other, stopped.task) && c.mayShortenSave(other, stopped) {
+			cluster.counters["saves shortened by a higher rank"]++
+			return
+		}
+	}
+	cluster.Failf("save time: epoch %d on %s lost %v of work without a fault, a cut or an urgent higher rank (signalled=%t, powered for %v since): %v",
+		stopped.task.Epoch, stopped.task.Cell, lostTime, stopped.isSignalled, stopped.poweredGraceTime, taskSummary{task})
+}
+
+// mayShortenSave reports whether other may outrank the job, and cannot wait for its save. Every reservation outranks an overrun, and need not wait for it.
+// The checker does not compute shares, so either of two tenants' tasks, or of two critical ones, may have the higher class.
+func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
+	task := c.shard.liveTasks[stopped.task.Id]
+	if task.Spec.MayOverrun && stopped.runTime+programInterval >= time.Duration(task.Spec.Duration)*time.Millisecond {
+		return c.shard.hasReservation(other) || other.Move != nil
+	}
+	history := c.histories[other.Id]
+	hasStartedEarlier := history.instance != nil && history.firstStartedAt < c.histories[task.Id].firstStartedAt
+	mayOutrank := other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
+	end := other.Spec.Deadline
+	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {
+		end = min(end, windows[0].Start)
+	}
+	return mayOutrank && end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin
+}
+
+func isCritical(task *ledgerpb.Task) bool {
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
+}
+
+// checkRejection checks that no critical task is rejected before its first start while lower ranks hold what it needs.
+func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
+	history := c.histories[task.Id]
+	if !isCritical(task) || history.instance != nil {
+		return
+	}
+	c.shard.cluster.counters["critical rejections checked"]++
+	latestStart := task.Spec.Deadline - max(rejectionMargin, task.Spec.Duration)
+	if slack := latestStart - max(history.feasibleSince, task.Spec.EarliestStart); history.feasibleSince != 0 && slack >= startMargin {
+		c.shard.cluster.Failf("rank: only lower ranks held what a critical task needed from %d ms before its latest start: %v", slack, taskSummary{task})
+	}
+}
+
+func (c *contentionChecker) updateFeasibility(task *ledgerpb.Task) {
+	if history := c.histories[task.Id]; isCritical(task) && !c.isDisturbed() && c.fitsBesideCriticalTasks(task) {
+		history.feasibleSince = cmp.Or(history.feasibleSince, c.shard.time)
+	} else {
+		history.feasibleSince = 0
+	}
+}
+
+// demand is what tasks have requested together. Their heat is proportional to their power, and never binds first.
+type demand struct{ power, memoryBytes, work int64 }
+
+// sumCriticalDemand sums the critical tasks other than task that have a cell, do not overrun, and satisfy isIncluded.
+func (c *contentionChecker) sumCriticalDemand(task *ledgerpb.Task, isIncluded func(*ledgerpb.Task) bool) (sum demand) {
+	for _, other := range c.shard.liveTasks {
+		spec, instance := other.Spec, c.histories[other.Id].instance
+		// Only a first instance is certain to have no more than its declared duration reserved.
+		isOverrunning := spec.MayOverrun && other.Epoch == 1 && instance != nil && !instance.hasExited && instance.runTime.Milliseconds() > spec.Duration+maxSaveTime
+		if other.Id != task.Id && isCritical(other) && other.Cell != "" && !isOverrunning && isIncluded(other) {
+			sum = demand{sum.power + spec.Power, sum.memoryBytes + spec.MemoryBytes, sum.work + spec.Power*max(spec.MaxDuration, spec.Deadline-c.shard.time)}
+		}
+	}
+	return sum
+}
+
+// fitsBesideCriticalTasks reports whether task is certain to have the critical class, and fits its quota and a cell once all lower classes have yielded.
+func (c *contentionChecker) fitsBesideCriticalTasks(task *ledgerpb.Task) bool {
+	const cellPower, maxCriticalPercent = ratedPower - safetyShare, 60
+	cells := slices.DeleteFunc(listByKey(c.shard.cells), func(cell *ledgerpb.Cell) bool {
+		return cell.Draining || len(cell.MaintenanceWindows) > 0 || cell.Quarantine != nil
+	})
+	spec, all := task.Spec, c.sumCriticalDemand(task, func(*ledgerpb.Task) bool { return true })
+	sharePercent := int64(len(cells)) * min(maxCriticalPercent, 100/c.tenantCount)
+	if all.power >= cellPower/100*sharePercent || all.memoryBytes >= memoryBytes/100*sharePercent {
+		return false
+	}
+	own := c.sumCriticalDemand(task, func(other *ledgerpb.Task) bool { return other.Tenant == task.Tenant })
+	if power, work := c.shard.getQuota(task.Tenant); power > 0 && own.power+spec.Power > power || work > 0 && own.work+spec.Power*(spec.Duration+maxSaveTime) > work {
+		return false
+	}
+	return slices.ContainsFunc(cells, func(cell *ledgerpb.Cell) bool {
+		held := c.sumCriticalDemand(task, func(other *ledgerpb.Task) bool { return other.Cell == cell.Name || other.Move.GetTarget() == cell.Name })
+		return (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Platform)) && held.power+spec.Power < cellPower && held.memoryBytes+spec.MemoryBytes <= memoryBytes
+	})
+}
