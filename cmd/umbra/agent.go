@@ -19,7 +19,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
-	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 )
 
 type agentFlags struct {
@@ -52,6 +51,7 @@ func newAgentCommand() *cobra.Command {
 	flags.Var(newDurationValue(&config.ScrubInterval), "scrub-interval", "time in which every stored copy is read and checked once")
 	flags.StringVar(&options.metricsListenAddress, "metrics-listen", "", "`address` that serves /metrics over plain HTTP (default: none)")
 	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
+	flags.BoolVar(&options.execConfig.DisableCgroups, "disable-cgroups", false, "create no cgroups, and poll the limits of jobs")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
 	flags.BoolVar(&options.isProcessModeDisabled, "disable-process-mode", false, "run no job in process mode, even if runsc is on the PATH")
 	addLogLevelFlag(command, &options.logLevel)
@@ -131,9 +131,7 @@ func serveCells(ctx context.Context, config agent.Config, options agentFlags) er
 	} else {
 		config.ExecDriver, config.AwaitEngine = execDriver, execDriver.AwaitEngine
 		config.Engine, config.EngineUnavailable = execDriver.DescribeEngine()
-		if err := sandbox.CheckCgroups(); err != nil {
-			config.Logger.Info("memory limits are only polled", "reason", err)
-		}
+		config.Logger.Info("exec jobs are available", "limiter", execDriver.DescribeLimiter())
 	}
 	return agent.Run(ctx, config)
 }

@@ -7,6 +7,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/hardware"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -53,6 +54,15 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		s.programs[c] = map[uint64]*programMeter{}
 	}
 	s.programs[c][w.taskID] = &programMeter{instance: instance, grantedMilliwatts: grantedMilliwatts, windowStart: usage}
+}
+
+var _ core.Halting = (*cell)(nil)
+
+// HaltInstance implements core.Halting.
+func (c *cell) HaltInstance(taskID uint64) {
+	if w := c.workspaces[taskID]; w != nil && w.metered != nil {
+		w.metered.Halt()
+	}
 }
 
 // meterPrograms queues the draw of each cell whose programs' loads have changed. The caller holds the mutex.

@@ -38,6 +38,7 @@ type fakeProgram struct {
 }
 
 func (p *fakeProgram) SetCoreLimit(coreCount float64) { p.coreLimit = coreCount }
+func (*fakeProgram) Halt()                            {}
 func (*fakeProgram) SetPowerShare(float64)            {}
 func (p *fakeProgram) GetUsage() (driver.Usage, bool) { return p.usage, p.hasEnded }
 

@@ -191,8 +191,10 @@ type Usage struct {
 	Age time.Duration
 	// CPUTime is the user and system time of all of the job's processes, those that have exited included.
 	CPUTime time.Duration
-	// PeakMemoryBytes is the highest sample of the memory that the task's memory_bytes bounds.
+	// PeakMemoryBytes is the peak of the memory that the task's memory_bytes bounds.
 	PeakMemoryBytes int64
+	// StateBytes is the last sample of what the task's state_bytes bounds.
+	StateBytes int64
 	// PrecedesGrant is set if the present power share and core limit had not taken effect at this measurement.
 	PrecedesGrant bool
 }
@@ -203,6 +205,9 @@ type Metered interface {
 	// SetCoreLimit bounds the job's CPU time to coreCount seconds in a second,
 	// averaged over a few seconds. There is no bound before the first call.
 	SetCoreLimit(coreCount float64)
+	// Halt stops a job with a power share of zero completely, until its share is positive again. A job that
+	// is only suspended may keep a thousandth of a core, with which it can still exit.
+	Halt()
 	// GetUsage returns the last measurement, and whether the job's processes are gone.
 	GetUsage() (usage Usage, hasEnded bool)
 }

@@ -54,6 +54,12 @@ func (c *Cell) reportEnd(j *job) {
 	j.wakeBy(j.endReportAt)
 }
 
+// Halting is an [Effects] whose suspended jobs may still run a little, and so may exit.
+type Halting interface {
+	// HaltInstance stops a task's driver instance completely, if it has one, until its power share is positive again.
+	HaltInstance(taskID uint64)
+}
+
 // confirmStop answers Task.PendingStop, unless the job has ended. The record grants
 // no power, and the first answer waits until the driver has seen an exit that preceded the suspension.
 // It also ends an evicted instance, since another task has its footprint whether or not the answer arrives.
@@ -61,6 +67,9 @@ func (c *Cell) confirmStop(j *job) {
 	if !c.isOwner(j) || j.task.PendingStop == nil || j.hasEnded {
 		j.stopReportAt = 0
 		return
+	}
+	if halting, canHalt := c.effects.(Halting); canHalt && j.stopReportAt == 0 {
+		halting.HaltInstance(j.id)
 	}
 	j.stopReportAt = cmp.Or(j.stopReportAt, c.now+firstProgressDelay)
 	if !c.isDue(j, j.stopReportAt) {

@@ -36,6 +36,7 @@ type harness struct {
 	cancelled    []*core.Operation
 	reports      []*pb.Report
 	lastNumber   uint64
+	haltCount    int
 	shares       map[uint64]float64
 	draw         core.Draw
 	eventKinds   []umbrav1.JobEventKind
@@ -59,6 +60,8 @@ func (h *harness) CancelOperation(operation *core.Operation) {
 func (h *harness) SendReport(number uint64, report *pb.Report) {
 	h.reports, h.lastNumber = append(h.reports, report), number
 }
+
+func (h *harness) HaltInstance(uint64) { h.haltCount++ }
 
 func (h *harness) SetPowerShare(taskID uint64, share float64) { h.shares[taskID] = share }
 func (h *harness) SendStopSignal(taskID uint64)               { h.signalledIDs = append(h.signalledIDs, taskID) }

@@ -142,8 +142,8 @@ func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 	task.Reservation, task.PendingStop = nil, &pb.Decision{Cell: self}
 	h.put(task)
 	h.expectPower(0)
-	if reports := takeReports(h, (*pb.Report).GetStop); len(reports) > 0 {
-		t.Fatalf("reports = %v, expected none before the driver has suspended the job", reports)
+	if reports := takeReports(h, (*pb.Report).GetStop); len(reports) > 0 || h.haltCount != 1 {
+		t.Fatalf("reports = %v, haltCount = %d, expected one halt, and no report before that has taken effect", reports, h.haltCount)
 	}
 	h.elapse(second / 2)
 	takeReport(h, (*pb.Report).GetStop)

@@ -18,6 +18,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -30,6 +31,8 @@ const sandboxInputDirectory = "/umbra/inputs"
 type Config struct {
 	// AllowNetwork gives jobs the host's network.
 	AllowNetwork bool
+	// DisableCgroups has the limits of jobs polled, even if the agent could create cgroups.
+	DisableCgroups bool
 	// PrivateDirectories hold what no job may read: the agent's keys and data.
 	PrivateDirectories []string
 	// EngineDirectory holds what process mode keeps across restarts. Empty disables that mode.
@@ -39,6 +42,9 @@ type Config struct {
 // Driver implements [driver.Driver].
 type Driver struct {
 	config Config
+	// cgroupErr says why cgroup is nil.
+	cgroup    cgroup.Paths
+	cgroupErr error
 	// engineErr says why engine is nil.
 	engine    atomic.Pointer[engine]
 	engineErr error
@@ -50,13 +56,42 @@ func New(config Config) (*Driver, error) {
 	if index := slices.IndexFunc(config.PrivateDirectories, sandbox.IsVisible); index >= 0 {
 		return nil, fmt.Errorf("sandbox unavailable: %s is in a system directory that jobs can read", config.PrivateDirectories[index])
 	}
-	if err := sandbox.Probe(config.AllowNetwork); err != nil {
-		return nil, fmt.Errorf("sandbox unavailable: %w", err)
+	d := &Driver{config: config}
+	if d.cgroup, d.cgroupErr = probeCgroup(config); d.cgroupErr != nil {
+		if err := sandbox.Probe(config.AllowNetwork, nil); err != nil {
+			return nil, fmt.Errorf("sandbox unavailable: %w", err)
+		}
 	}
 	probed, err := probeEngine(context.Background(), config)
-	d := &Driver{config: config, engineErr: err}
+	d.engineErr = err
 	d.engine.Store(probed)
 	return d, nil
+}
+
+// probeCgroup runs a trial command in a cgroup below the agent's own.
+func probeCgroup(config Config) (cgroup.Paths, error) {
+	if config.DisableCgroups {
+		return nil, errors.New("the agent runs with --disable-cgroups")
+	}
+	delegated, err := cgroup.Claim()
+	if err == nil {
+		err = sandbox.Probe(config.AllowNetwork, delegated)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return delegated, nil
+}
+
+// DescribeLimiter returns what limits and meters the jobs and, if that is polling, why.
+func (d *Driver) DescribeLimiter() string {
+	switch {
+	case d.cgroup == nil:
+		return "polling: " + d.cgroupErr.Error()
+	case d.cgroup.IsUnified():
+		return "cgroup v2"
+	}
+	return "cgroup v1"
 }
 
 // DescribeEngine returns the engine of process mode, or why this host has none.
@@ -140,6 +175,7 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		ReadOnlyMounts: mounts, SharedDirectory: job.InputCacheDirectory,
 		StorageBytes:   spec.StateBytes,
 		MemoryBytes:    spec.MemoryBytes,
+		Cgroup:         d.cgroup,
 		AllowNetwork:   d.config.AllowNetwork,
 		GetLeaseExpiry: job.Host.GetLeaseExpiry,
 		// Only a task from before the upgrade from 0.1.0 stores no mode, and its state_bytes did not include the overhead.

@@ -308,4 +308,6 @@ var _ driver.Metered = (*instance)(nil)
 
 func (i *instance) SetCoreLimit(coreCount float64) { i.sandbox.SetCoreLimit(coreCount) }
 
+func (i *instance) Halt() { i.sandbox.Halt() }
+
 func (i *instance) GetUsage() (usage driver.Usage, hasEnded bool) { return i.sandbox.GetUsage() }

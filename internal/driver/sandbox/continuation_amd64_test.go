@@ -158,7 +158,7 @@ func TestWaitTimesOutAlthoughItIsPausedRepeatedly(t *testing.T) {
 assert `+assertion+`
 assert time.monotonic() - started_at > 0.9`, func(t *testing.T, source string) {
 			p := startProgram(t, blockingPrelude+source, 1<<30, 1<<20)
-			p.SetShare(0.5)
+			p.stopPeriodically()
 			p.requireSuccess()
 		})
 	}

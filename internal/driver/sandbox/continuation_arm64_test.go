@@ -8,9 +8,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
-func TestThrottlingDoesNotEndAWait(t *testing.T) {
+func TestStopDoesNotEndAWait(t *testing.T) {
 	p := startProgram(t, `print("result", libc.epoll_wait(libc.epoll_create1(0), ctypes.create_string_buffer(16), 1, 10_000))`, 1<<30, 1<<20)
-	p.SetShare(0.5)
+	p.stopPeriodically()
 	p.requireSuccess()
 	var violation error
 	if output := p.readOutput(); !strings.Contains(output, "result 0") {

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// A job that reaches its core limit is held to this share of it, so that the
-	// bursts of cpuBudget keep its average over a few seconds within the limit.
-	sustainedCoreShare = 0.95
+	// cpuCheckCostRatio bounds the share of a core that measuring the CPU time of very many processes takes.
+	cpuCheckCostRatio = 2
 	// These bound the time between two measurements of a job that is using up its budget, and of one that is not.
 	minBusyCheckInterval = 2 * time.Millisecond
 	minIdleCheckInterval = 20 * time.Millisecond
@@ -27,6 +26,7 @@ type processTimes struct{ own, children time.Duration }
 // cpuMeter sums the CPU time of all the processes that a job has had. A process
 // that exits between two samples shows only in the times of the one that reaps it.
 type cpuMeter struct {
+	*namespaces
 	// total is the higher of sampled and the time of clock.
 	total, sampled time.Duration
 	previous       map[processKey]processTimes
@@ -53,11 +53,10 @@ func (m *cpuMeter) addSample(sample map[processKey]processTimes) {
 
 // measure updates the total, and returns the number of the job's threads.
 func (m *cpuMeter) measure() (threadCount int) {
-	var reaped unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_CHILDREN, &reaped) // fails only for an invalid argument
-	sample := map[processKey]processTimes{{id: 1}: {children: time.Duration(reaped.Utime.Nano() + reaped.Stime.Nano())}}
+	reapedTime, _ := m.init.GetReapedUsage()
+	sample := map[processKey]processTimes{{id: m.tree.initID}: {children: reapedTime}}
 	// Every childTime is read before any clock, so no process is both in the sample and in its parent's times.
-	for _, p := range listJobProcesses() {
+	for _, p := range m.tree.listProcesses() {
 		if own, err := readProcessClock(p.id); err == nil {
 			sample[processKey{p.id, p.startTime}] = processTimes{own, p.childTime}
 			threadCount += p.threadCount
@@ -75,11 +74,12 @@ func readProcessClock(processID int) (time.Duration, error) {
 	return time.Duration(used.Nano()), err
 }
 
-// cpuBudget is a token bucket of CPU time that holds one throttlePeriod of its rate.
+// cpuBudget is a token bucket of CPU time that holds one throttlePeriod of its rate, and slack.
 // What a job uses beyond it between two measurements is added to deficit, and lengthens the next stop.
 type cpuBudget struct {
 	// rate is in cores.
-	rate float64
+	rate  float64
+	slack time.Duration
 	// deficit is how far the bucket is from full.
 	deficit     time.Duration
 	isExhausted bool
@@ -101,7 +101,7 @@ func (b *cpuBudget) recordUsage(now, usedTime time.Duration, rate float64) {
 }
 
 func (b *cpuBudget) getBalance() time.Duration {
-	return scaleDuration(throttlePeriod, b.rate) - b.deficit
+	return scaleDuration(throttlePeriod, b.rate) + b.slack - b.deficit
 }
 
 // computeDelay returns the time after which isExhausted may change, for a job that can use up to coreCount cores.

@@ -1,16 +1,18 @@
 // Package sandbox runs an untrusted command in Linux namespaces, and throttles,
 // pauses and limits its process tree. It needs Linux 5.14 with user namespaces,
-// and works the same way for root and for an ordinary user.
+// and works for root and for an ordinary user.
 //
-// [Start] executes the current binary again, as the supervisor: process 1 of new
-// user, mount, PID, IPC, UTS and network namespaces. The supervisor builds a
-// read-only root file system, and starts the command without capabilities in a
-// nested user namespace, under a system call filter. Since it is process 1, /proc
-// lists exactly the job's processes, and the kernel kills them all when it exits.
-// It exits when its control socket closes, so a job never outlives its agent.
+// The first [Start] executes the current binary again, as the supervisor of all of the
+// caller's sandboxes. For each, the supervisor builds a read-only root file system in new
+// mount, PID, IPC, UTS and network namespaces, whose process 1 is that of package initprocess.
+// The command runs without capabilities in a nested user namespace, under a system call filter.
 //
-// The supervisor stops the job with ptrace, and polls its CPU time, memory and
-// storage. The job runs under SCHED_IDLE, so it cannot keep the supervisor or the
-// agent from a CPU. Where a cgroup is delegated to the caller, the kernel also
-// bounds the memory between two polls.
+// The supervisor is also the watchdog. It stops a job whose lease expires, and kills every
+// job when its connection closes. The kernel kills them if the supervisor dies.
+//
+// With Spec.Cgroup, the kernel limits and meters a job's CPU time, memory and threads. Without, the
+// supervisor polls /proc, and throttles the job by stopping it. A stop uses ptrace, and so does a pause in
+// both cases. Storage is always polled. Nothing is polled for a job that uses no CPU time.
+//
+// The supervisor is outside a job's PID namespace, so a process ID is that of the host unless its name says "inner".
 package sandbox

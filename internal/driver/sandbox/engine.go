@@ -11,12 +11,12 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
+	"github.com/kobalt-orbital/umbra/internal/driver/initprocess"
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 	// job's memory for process 1, and engineMarginBytes for its kernel.
 	guestMarginBytes  = 32 << 20
 	engineMarginBytes = 192 << 20
+	// engineHelperBytes is for the engine's other processes, and for the host kernel's memory on its behalf.
+	engineHelperBytes = 64 << 20
 	// imageMemoryFactor scales the cgroup's limit while the engine encodes or decodes its kernel's objects, and the job does not run.
 	imageMemoryFactor = 8
 	// engineCallTimeout bounds the time for which an engine that does not answer can run a job that should be stopped.
@@ -38,6 +40,8 @@ const (
 //
 // It also stops the job. The freezer cannot, because the engine traces its own threads as it creates them.
 type engine struct {
+	*namespaces
+	// kernelID is set before memoryFiles.
 	launcherID, kernelID int
 	// isRunning is set once the launcher has exited.
 	isRunning bool
@@ -49,8 +53,9 @@ type engine struct {
 	// isSuspended is set while the job has no power, and no pause may save it.
 	isSuspended bool
 	// isStopRequested is set from freeze to thaw.
-	isStopRequested bool
-	failure         error
+	isStopRequested  bool
+	failure          error
+	cgroupLimitBytes int64
 	// launchTime is how long the launcher had run, outside stops, at the monotonic time checkedAt.
 	launchTime, checkedAt time.Duration
 	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
@@ -59,30 +64,49 @@ type engine struct {
 	pausedKernelBytes atomic.Int64
 }
 
-// launchEngine starts the engine as root of a user namespace in which no other ID exists.
-// On the host it is therefore the same user as a job without an engine.
-func (s *supervisor) launchEngine() (err error) {
-	config := s.setup
+// prepareEngineLaunch returns the command that starts the engine. It must run inside the job's namespaces.
+func prepareEngineLaunch(config setup) ([]string, error) {
 	guestCommand, err := buildGuestCommand(config.Spec)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	command, err := gvisor.Container{
 		Command: guestCommand, Environment: buildGuestEnvironment(config.Spec),
 		WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
 		MemoryBytes: config.MemoryBytes, MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
 	}.PrepareLaunch()
-	if err := errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID)); err != nil {
-		return err
-	}
-	s.engine.launcherID, err = syscall.ForkExec(command[0], command, &syscall.ProcAttr{Files: []uintptr{0, 1, 2}, Sys: newUserNamespace(0, config.OwnerID)})
-	if err == nil && len(config.Engine.MemoryExtents) > 0 {
-		go s.engine.prefaultMemory(config.Engine.MemoryExtents)
-	}
-	return err
+	return command, errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID))
 }
 
-// checkRestoreTime returns the exit of a restore that has run for longer than timeout, or nil. A call precedes each stop and each continuation.
+func (e *engine) beginLaunch(ctx context.Context, launcherID int, extents []Extent) {
+	e.launcherID = launcherID
+	if len(extents) > 0 {
+		go e.prefaultMemory(ctx, extents)
+	}
+}
+
+// updateEngine precedes each stop and each continuation of a job with an engine.
+func (j *job) updateEngine(hasPower, isHeldOrPaused bool) *Exit {
+	isPauseReported := j.directive.PauseNumber != 0 && j.directive.PauseNumber == j.reportedPauseNumber
+	j.engine.isImageAwaited = hasPower && isHeldOrPaused && !isPauseReported
+	j.engine.isSuspended = !hasPower && j.directive.PauseNumber == 0
+	limitBytes := j.setup.computeKernelMemoryLimit(!j.engine.isRunning || j.directive.PauseNumber != 0)
+	// Version 1 refuses a limit below the present usage, so the next call tries again.
+	if j.group != nil && limitBytes != j.engine.cgroupLimitBytes && j.group.SetMemoryLimit(limitBytes) == nil {
+		j.engine.cgroupLimitBytes = limitBytes
+	}
+	return j.engine.checkRestoreTime(j.setup.Engine.RestoreTimeout)
+}
+
+// getLaunchCheckDelay returns when checkRestoreTime is due. e may be nil.
+func (e *engine) getLaunchCheckDelay() time.Duration {
+	if e == nil || e.isRunning {
+		return noTimeout
+	}
+	return throttlePeriod
+}
+
+// checkRestoreTime returns the exit of a restore that has run for longer than timeout, or nil.
 func (e *engine) checkRestoreTime(timeout time.Duration) *Exit {
 	now := readMonotonicClock()
 	if e.launcherID != 0 && !e.isRunning && len(e.stoppedIDs) == 0 {
@@ -95,37 +119,44 @@ func (e *engine) checkRestoreTime(timeout time.Duration) *Exit {
 	return &Exit{Code: killedCode, Failure: fmt.Sprint("the engine did not restore the job within ", timeout), IsEngineFault: true, IsLaunchFault: true}
 }
 
-// recordExit takes the exit of a child of the supervisor, and returns that of the job if it has ended.
-func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
-	kernelID := gvisor.ReadProcessID()
-	if processID != e.launcherID && processID != kernelID {
+// readInnerKernelID returns 0 before the engine's kernel exists.
+func (e *engine) readInnerKernelID() (innerID int) {
+	e.runInside(func() { innerID = gvisor.ReadProcessID() })
+	return innerID
+}
+
+// recordExit returns the exit of the job if that of child has ended it.
+func (e *engine) recordExit(child childExit) *Exit {
+	innerKernelID, isLauncher, status := e.readInnerKernelID(), child.innerID == initprocess.CommandID, child.status
+	if !isLauncher && child.innerID != innerKernelID {
 		return nil
 	}
-	if processID == e.launcherID && status == 0 {
-		e.memoryFiles.Store(new(listMemoryFiles(getProcDirectory(kernelID) + "/fd/")))
-		e.isRunning, e.kernelID = true, kernelID
+	if isLauncher && status == 0 {
+		e.isRunning, e.kernelID = true, e.tree.findProcess(innerKernelID)
+		e.memoryFiles.Store(new(listMemoryFiles(getProcDirectory(e.kernelID) + "/fd/")))
 		e.continueProcesses()
 		for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName, gvisor.PageFileName} {
-			os.Remove(gvisor.ImagePath + "/" + name)
+			e.runInside(func() { os.Remove(gvisor.ImagePath + "/" + name) })
 		}
 		return nil
 	}
-	if exit := readGuestExit(); exit != nil {
+	if exit := e.readGuestExit(); exit != nil {
 		return exit
 	}
-	if processID == kernelID && status.ExitStatus() == unrecordedSuccessStatus {
+	if !isLauncher && status.ExitStatus() == unrecordedSuccessStatus {
 		return &Exit{}
 	}
 	description := fmt.Sprint("exit status ", status.ExitStatus())
 	if status.Signaled() {
 		description = status.Signal().String()
 	}
-	return &Exit{Code: killedCode, Failure: "the engine failed: " + cmp.Or(gvisor.ReadError(), description), IsEngineFault: true, IsLaunchFault: processID == e.launcherID}
+	e.runInside(func() { description = cmp.Or(gvisor.ReadError(), description) })
+	return &Exit{Code: killedCode, Failure: "the engine failed: " + description, IsEngineFault: true, IsLaunchFault: isLauncher}
 }
 
 // readGuestExit returns what process 1 of the engine has recorded, or nil.
-func readGuestExit() *Exit {
-	file, err := os.OpenFile(mailboxDirectory+"/"+ExitFileName, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+func (e *engine) readGuestExit() *Exit {
+	file, err := os.OpenFile(getRootPath(e.tree.initID)+mailboxDirectory+"/"+ExitFileName, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil
 	}
@@ -148,7 +179,7 @@ func (e *engine) freeze() error {
 	}
 	e.setPaused(true)
 	// The timers of a paused kernel take a twentieth of a core.
-	if e.isPaused && e.isSuspended && len(e.stoppedIDs) == 0 {
+	if e.isPaused && e.isSuspended && len(e.stoppedIDs) == 0 && e.kernelID != 0 {
 		e.stopProcess(e.kernelID)
 	}
 	return nil
@@ -162,14 +193,13 @@ func (e *engine) thaw() {
 
 func (e *engine) getStatus() (isRequested, isQuiescent bool) {
 	// A process acts on SIGSTOP only when it leaves the kernel.
-	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0 ||
-		len(e.stoppedIDs) > 0 && !slices.ContainsFunc(e.stoppedIDs, hasRunningThread)
+	return e.isStopRequested, e.isPaused || len(e.stoppedIDs) > 0 && !slices.ContainsFunc(e.stoppedIDs, hasRunningThread)
 }
 
 // stopLaunch stops the launcher and its children, since an engine takes no call while it starts, and a restore takes seconds.
 // A signal would break the processes that the engine traces, so the launch continues while one of those runs.
 func (e *engine) stopLaunch() {
-	for _, p := range listJobProcesses() {
+	for _, p := range e.tree.listProcesses() {
 		switch {
 		case slices.Contains(e.stoppedIDs, p.id):
 		case p.id == e.launcherID || p.parentID == e.launcherID:
@@ -198,7 +228,7 @@ func (e *engine) setPaused(isPaused bool) {
 	if e.isRunning && e.failure == nil && e.isPaused != isPaused {
 		ctx, cancel := context.WithTimeout(context.Background(), engineCallTimeout)
 		defer cancel()
-		control := gvisor.Control(gvisor.SocketPath)
+		control := gvisor.Control(getRootPath(e.tree.initID) + gvisor.SocketPath)
 		if isPaused {
 			e.failure = control.Pause(ctx)
 		} else {
@@ -207,11 +237,13 @@ func (e *engine) setPaused(isPaused bool) {
 		e.isPaused = isPaused && e.failure == nil
 		e.pausedKernelBytes.Store(0)
 		if e.isPaused {
-			e.pausedKernelBytes.Store(measureKernelMemory())
+			e.pausedKernelBytes.Store(e.measureKernelMemory())
 		}
 	}
 	if e.failure != nil {
-		_ = unix.Kill(-1, unix.SIGKILL) // The kernel's exit then tells whether the job had ended.
+		for _, p := range e.tree.listProcesses() {
+			_ = unix.Kill(p.id, unix.SIGKILL) // The kernel's exit then tells whether the job had ended.
+		}
 	}
 }
 
@@ -238,26 +270,24 @@ func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 		_ = unix.Stat(path, &status) // A failure leaves zeros.
 		pageBytes += status.Blocks * sectorBytes
 	}
-	for _, id := range listJobProcessIDs() {
-		tableBytes += sumFields(getProcDirectory(id)+"/status", "VmPTE") << 10
+	for _, p := range e.tree.listProcesses() {
+		tableBytes += sumFields(getProcDirectory(p.id)+"/status", "VmPTE") << 10
 	}
-	kernelBytes := measureKernelMemory()
+	kernelBytes := e.measureKernelMemory()
 	kernelBytes = min(kernelBytes, cmp.Or(e.pausedKernelBytes.Load(), kernelBytes))
 	totalBytes = pageBytes + max(0, kernelBytes+tableBytes-engineMarginBytes)
 	return totalBytes, totalBytes - guestMarginBytes
 }
 
-func measureKernelMemory() int64 {
-	return sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
+func (e *engine) measureKernelMemory() int64 {
+	return sumFields(getProcDirectory(e.kernelID)+"/status", "RssAnon", "VmSwap") << 10
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].
 // A save cannot be cancelled, since the engine would go on writing. It kills an engine that takes longer than saveTimeout.
 func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
 	defer time.AfterFunc(saveTimeout, s.Kill).Stop()
-	s.cgroup.scaleLimit(imageMemoryFactor)
-	defer s.cgroup.scaleLimit(1)
-	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
+	return gvisor.Control(getRootPath(s.initID)+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
 }
 
 // IsEngineRunning reports whether the engine has started its job, and has not exited. Outside a pause it may be a second late.
@@ -268,12 +298,9 @@ func (s *Sandbox) IsEngineRunning() bool {
 	return !hasEnded && s.isEngineLaunched
 }
 
-// getRootPath returns the caller's path to the supervisor's root.
-func (s *Sandbox) getRootPath() string { return getProcDirectory(s.supervisor.Process.Pid) + "/root" }
-
 func (s *Sandbox) locateKernelDescriptors() string {
-	kernelID := parseInteger(readText(s.getRootPath() + gvisor.ProcessIDPath))
-	return s.getRootPath() + getProcDirectory(int(kernelID)) + "/fd/"
+	kernelID := parseInteger(readText(getRootPath(s.initID) + gvisor.ProcessIDPath))
+	return getRootPath(s.initID) + getProcDirectory(int(kernelID)) + "/fd/"
 }
 
 // ListSystemFiles returns the files of the host's system directories that the job has open or mapped,

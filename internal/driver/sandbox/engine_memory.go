@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -58,14 +59,16 @@ func (s *Sandbox) OpenMemory() (memory *os.File, extents []Extent, err error) {
 
 // prefaultMemory maps extents into the engine's kernel while that restores them. The kernel fills each contiguous
 // gigabyte in one thread, which spends most of its time in page faults. This changes no content, and may fail.
-func (e *engine) prefaultMemory(extents []Extent) {
+func (e *engine) prefaultMemory(ctx context.Context, extents []Extent) {
 	var kernelID int
 	var address uintptr
 	for ; address == 0; time.Sleep(prefaultPollInterval) {
-		if e.memoryFiles.Load() != nil {
+		if e.memoryFiles.Load() != nil || ctx.Err() != nil {
 			return
 		}
-		kernelID = gvisor.ReadProcessID()
+		if innerID := e.readInnerKernelID(); kernelID == 0 && innerID != 0 {
+			kernelID = e.tree.findProcess(innerID)
+		}
 		if path, inode := findMemoryFile(getProcDirectory(kernelID) + "/fd/"); path != "" {
 			address = findMapping(readText(getProcDirectory(kernelID)+"/maps"), inode)
 		}

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,9 +24,11 @@ const unprovenVforkDelay = time.Second
 // are traced only while they are frozen or complete a call that this has
 // interrupted, so a job at full power pays nothing.
 //
-// The kernel ties a tracee to one thread, so every method must run on the same one.
+// The kernel ties a tracee to one thread, so every method must run on one goroutine, which the first freeze locks to its thread.
 type freezer struct {
-	isFrozen bool
+	tree            *processTree
+	hasLockedThread bool
+	isFrozen        bool
 	// isQuiescent is set once no thread of the frozen job can run.
 	isQuiescent bool
 	// hasOverdueWait is set from when a repeated wait needs a stop until the next thaw.
@@ -47,20 +50,27 @@ func (f *freezer) freeze() error {
 	if f.isQuiescent {
 		return nil
 	}
+	if !f.hasLockedThread {
+		runtime.LockOSThread()
+		f.hasLockedThread = true
+	}
 	if !f.isFrozen {
 		f.interruptedThreads = map[int]bool{}
-		for _, id := range listJobProcessIDs() {
-			f.interruptProcess(id)
+		for _, p := range f.tree.listProcesses() {
+			f.interruptProcess(p)
 		}
 	}
-	threadIDs := listJobThreads()
+	threadIDs, _ := f.tree.listThreads()
 	isQuiescent, hasUntraced := true, false
 	for _, threadID := range threadIDs {
 		isStopped, wasTraced := f.stopThread(threadID)
 		isQuiescent, hasUntraced = isQuiescent && isStopped, hasUntraced || !wasTraced
 	}
 	// A thread may have forked and exited between the listing and its turn.
-	f.isQuiescent = isQuiescent && slices.Equal(threadIDs, listJobThreads())
+	if isQuiescent {
+		laterIDs, isComplete := f.tree.listThreads()
+		f.isQuiescent = isComplete && slices.Equal(threadIDs, laterIDs)
+	}
 	if !hasUntraced {
 		f.untracedScanCount = 0
 	} else if f.isFrozen {
@@ -80,7 +90,7 @@ func (f *freezer) thaw() {
 	if f.continuations == nil {
 		f.continuations = continuations{}
 	}
-	*f = freezer{interruptedThreads: f.interruptedThreads, stops: f.stops, continuations: f.continuations, waits: f.waits, sampler: f.sampler}
+	f.isFrozen, f.isQuiescent, f.hasOverdueWait, f.untracedScanCount, f.vforkSeenAt = false, false, false, 0, nil
 	for previousCount := -1; len(f.stops) > 0 && len(f.stops) != previousCount; {
 		previousCount = len(f.stops)
 		f.resumeProcesses()
@@ -89,7 +99,11 @@ func (f *freezer) thaw() {
 
 // resumeProcesses resumes each stopped thread that need not wait for another.
 func (f *freezer) resumeProcesses() {
-	processIDs, isDelayed := listJobProcessIDs(), map[int]bool{}
+	var processIDs []int
+	for _, p := range f.tree.listProcesses() {
+		processIDs = append(processIDs, p.id)
+	}
+	isDelayed := map[int]bool{}
 	// The kernel queues an ignored SIGCHLD if the thread that forked is traced, and interrupts the call of another thread for it.
 	for threadID := range f.interruptedThreads {
 		if childIDs := listChildren(threadID); len(childIDs) > 0 && f.isAwaitingResumption(threadID) {
@@ -109,7 +123,7 @@ func (f *freezer) resumeProcesses() {
 			return
 		}
 		mustWait := isDelayed[id] || f.isAwaitingResumption(id)
-		for _, threadID := range listNumbers(getProcDirectory(id) + "/task") {
+		for _, threadID := range listThreads(id) {
 			if _, isStopped := f.stops[threadID]; isStopped && !mustWait {
 				if mustWait = isAboutToTakeSignal(id); !mustWait {
 					f.resumeThread(threadID)
@@ -188,7 +202,8 @@ func (f *freezer) recordStop(threadID int, status unix.WaitStatus) {
 // already, and whether an earlier call had reached it.
 func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if _, err := unix.PtraceGetEventMsg(threadID); err == nil { // succeeds only in a ptrace stop
-		return true, true
+		_, isRecorded := f.stops[threadID] // A thaw must know all stops, to resume them in order.
+		return isRecorded, true
 	}
 	isNew, isTraced := f.interruptThread(threadID)
 	if isNew {
@@ -203,17 +218,15 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 
 // interruptProcess stops the main thread last. Once that has stopped, the kernel gives its signals to any thread that has not.
 // It does the same with an ignored SIGCHLD for a stopped thread, so the threads that may have children stop only once all others are traced.
-func (f *freezer) interruptProcess(processID int) {
-	// Listing the threads of very many processes is slow until they leave the CPUs. The directory has two links, and one for each thread.
-	const singleThreadLinkCount = 3
-	var status unix.Stat_t
-	directory := getProcDirectory(processID) + "/task"
-	if unix.Stat(directory, &status) != nil || status.Nlink <= singleThreadLinkCount {
+func (f *freezer) interruptProcess(p process) {
+	// Listing the threads of very many processes is slow until they leave the CPUs.
+	processID := p.id
+	if p.threadCount == 1 {
 		f.interruptThread(processID)
 		return
 	}
 	var runningThreadIDs, parentThreadIDs []int
-	for _, threadID := range listNumbers(directory) {
+	for _, threadID := range listThreads(processID) {
 		switch {
 		case threadID == processID:
 		case len(listChildren(threadID)) > 0:

@@ -115,12 +115,19 @@ func runGuestCommand(command, environment []string) (exitCode int, err error) {
 		return 0, err
 	}
 	defer input.Close()
-	// The group of a new session is orphaned. The engine hangs up such a group at every exit, if it has a stopped process.
-	attributes := newUserNamespace(jobID, 0)
-	attributes.Setsid, attributes.Setpgid = false, true
-	commandID, err := forkAsJob(command, environment, input.Fd(), attributes)
+	path, err := findCommand(command[0], environment)
 	if err != nil {
 		return 0, err
+	}
+	// The command loses its capabilities in a user namespace whose only ID is jobID. It gets no session, whose
+	// group would be orphaned. The engine hangs up such a group at every exit, if it has a stopped process.
+	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, Size: 1}}
+	commandID, err := syscall.ForkExec(path, command, &syscall.ProcAttr{Env: environment, Files: []uintptr{input.Fd(), 1, 2}, Sys: &syscall.SysProcAttr{
+		Setpgid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
+		Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
+	}})
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
 	}
 	for {
 		var status unix.WaitStatus

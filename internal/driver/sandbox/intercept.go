@@ -1,13 +1,16 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
-	"math"
+	"os"
 	"runtime"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/initprocess"
 )
 
 const (
@@ -40,6 +43,7 @@ type (
 // interceptor answers the system calls that the filter passes to the supervisor.
 // All are rare, and none depends on memory of the job, which could change meanwhile.
 type interceptor struct {
+	*namespaces
 	listener int
 	ownerID  int
 	// freeSessionCount is how many more sessions are certain to be within maxUnconfinedSessions.
@@ -47,19 +51,26 @@ type interceptor struct {
 	isConfined       bool
 }
 
-func (i *interceptor) serveCalls() {
-	// A signal that interrupts SECCOMP_IOCTL_NOTIF_ADDFD would complete the job's call with a result of 0.
-	runtime.LockOSThread()
-	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{math.MaxUint64}}, nil) // fails only for an invalid argument
-	for {
-		var call notification
-		err := i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
-		if err == nil {
-			i.answerCall(&call)
-		} else if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) { // ENOENT: the caller was interrupted.
-			return
+func newInterceptor(n *namespaces, listener, ownerID int) *interceptor {
+	return &interceptor{namespaces: n, listener: listener, ownerID: ownerID}
+}
+
+// serveCalls closes the listener once ctx has ended. It takes no thread while it waits.
+func (i *interceptor) serveCalls(ctx context.Context) {
+	_ = unix.SetNonblock(i.listener, true) // fails only for a closed descriptor
+	file := os.NewFile(uintptr(i.listener), "listener")
+	context.AfterFunc(ctx, func() { file.Close() })
+	connection, _ := file.SyscallConn() // fails only for a nil file
+	_ = connection.Read(func(listener uintptr) (isDone bool) {
+		for ctx.Err() == nil && pollInput(listener)&(unix.POLLIN|unix.POLLERR) != 0 {
+			// An interrupted poll gives POLLERR. The receipt fails if the caller was interrupted.
+			var call notification
+			if pollInput(listener)&unix.POLLIN != 0 && i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) == nil {
+				i.answerCall(&call)
+			}
 		}
-	}
+		return false
+	})
 }
 
 func (i *interceptor) callListener(request uintptr, argument unsafe.Pointer) error {
@@ -98,7 +109,7 @@ func (i *interceptor) createMemoryFile(call *notification) error {
 	if flags&^(unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING|unix.MFD_NOEXEC_SEAL|unix.MFD_EXEC) != 0 {
 		return unix.EINVAL
 	}
-	descriptor, err := unix.Open(temporaryDirectory, unix.O_TMPFILE|unix.O_EXCL|unix.O_RDWR|unix.O_CLOEXEC, 0o700)
+	descriptor, err := unix.Open(getRootPath(i.tree.initID)+temporaryDirectory, unix.O_TMPFILE|unix.O_EXCL|unix.O_RDWR|unix.O_CLOEXEC, 0o700)
 	if err != nil {
 		return err
 	}
@@ -110,7 +121,11 @@ func (i *interceptor) createMemoryFile(call *notification) error {
 	if flags&unix.MFD_CLOEXEC != 0 {
 		addition.targetFlags = unix.O_CLOEXEC
 	}
-	return i.callListener(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&addition))
+	// A signal that interrupted the request would complete the job's call with a result of 0.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	initprocess.RunWithoutSignals(func() { err = i.callListener(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&addition)) })
+	return err
 }
 
 // admitSession precedes the setsid of a thread. With the kernel's autogroups, each session gets as much
@@ -120,7 +135,7 @@ func (i *interceptor) admitSession(threadID int) error {
 		return nil
 	}
 	if i.freeSessionCount <= 0 && !i.isConfined {
-		i.freeSessionCount = maxUnconfinedSessions - countSessions()
+		i.freeSessionCount = maxUnconfinedSessions - countSessions(i.tree.listProcesses())
 	}
 	if i.freeSessionCount > 0 {
 		i.freeSessionCount--
@@ -140,16 +155,17 @@ func (i *interceptor) admitSession(threadID int) error {
 	cpus.Clear(firstCPU)
 	if !i.isConfined {
 		i.isConfined = true
-		for _, id := range listJobThreads() {
+		threadIDs, _ := i.tree.listThreads()
+		for _, id := range threadIDs {
 			_ = unix.SchedSetaffinity(id, &cpus) // fails only if the thread has exited
 		}
 	}
 	return unix.SchedSetaffinity(threadID, &cpus) // The listing may have missed its creation.
 }
 
-func countSessions() int {
+func countSessions(processes []process) int {
 	sessions := map[int]bool{}
-	for _, p := range listJobProcesses() {
+	for _, p := range processes {
 		sessions[p.sessionID] = true
 	}
 	return len(sessions)

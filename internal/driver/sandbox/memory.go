@@ -2,11 +2,14 @@ package sandbox
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
 const (
@@ -16,29 +19,69 @@ const (
 	largeBufferBytes = 8 << 20
 )
 
-// memoryMeter measures what a job holds of the host's memory, apart from the page cache.
+// memoryMeter measures what a job holds of the host's memory, apart from the page cache. It is safe for concurrent use.
 type memoryMeter struct {
+	*namespaces
 	limitBytes int64
 	// sharesNetwork is set if the sockets of the network namespace include the host's.
 	sharesNetwork bool
-	measuredAt    time.Time
 	peakBytes     atomic.Int64
+
+	mutex      sync.Mutex
+	measuredAt time.Time
+	// The kernel's high-water marks show what lasted too briefly for a sample. They include caches and mapped
+	// files, so the highest samples of those are deducted.
+	maxCacheBytes, maxMappedFileBytes int64
+}
+
+func (m *memoryMeter) measureCgroup(group *cgroup.Group) cgroup.MemoryUsage {
+	usage := group.ReadMemoryUsage()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.maxCacheBytes, m.maxMappedFileBytes = max(m.maxCacheBytes, usage.CacheBytes), max(m.maxMappedFileBytes, usage.MappedFileBytes)
+	m.recordPeak(max(usage.HeldBytes, usage.PeakBytes-m.maxCacheBytes))
+	return usage
+}
+
+// recordFinalPeak follows the command's exit. group may be nil.
+func (m *memoryMeter) recordFinalPeak(group *cgroup.Group) {
+	boundBytes := m.limitBytes
+	if group != nil {
+		// The cgroup's peak hides an allocation only if that has displaced caches or followed their release.
+		if usage := m.measureCgroup(group); usage.PeakBytes > 0 {
+			boundBytes = min(boundBytes, usage.PeakBytes)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// The kernel's counts are approximate, so the inherited one can exceed the supervisor's own.
+	const marginBytes = 4 << 20
+	if _, residentBytes := m.init.GetReapedUsage(); residentBytes > sumFields("/proc/self/status", "VmHWM")<<10+marginBytes {
+		m.recordPeak(min(boundBytes, residentBytes-m.maxMappedFileBytes))
+	}
 }
 
 // measureBytes returns the job's memory, or a cheaper overestimate if that is within limitBytes.
 func (m *memoryMeter) measureBytes() int64 {
-	processes := listJobProcesses()
-	byteCount, openFiles := measureKernelObjects(), listBufferedFiles(processes)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var byteCount int64
+	m.runInside(func() { byteCount = measureKernelObjects() })
+	processes := m.tree.listProcesses()
+	openFiles := listBufferedFiles(processes)
 	processes = slices.DeleteFunc(processes, func(p process) bool { return sharesAddressSpace(p.id, p.parentID) })
 	byteCount += measureSharedAnonymousMappings(processes)
 	var privateBytes int64
 	for _, p := range processes {
-		privateBytes += sumFields(p.findLiveDirectory()+"/status", "RssAnon", "VmSwap", "VmPTE", "HugetlbPages") << 10
+		status := readText(p.findLiveDirectory() + "/status")
+		privateBytes += sumTextFields(status, "RssAnon", "VmSwap", "VmPTE", "HugetlbPages") << 10
+		m.maxMappedFileBytes = max(m.maxMappedFileBytes, sumTextFields(status, "RssFile")<<10)
+		m.recordPeak(min(m.limitBytes, sumTextFields(status, "VmHWM")<<10-m.maxMappedFileBytes))
 	}
 	includesQueued := !m.sharesNetwork && slices.ContainsFunc(openFiles, func(file *openFile) bool { return file.hasType(unix.S_IFSOCK) && hasQueuedFiles(file) })
 	// A measurement delays the release of a socket that the job closes meanwhile, so it is made only if it can matter.
 	if includesQueued || byteCount+privateBytes+int64(len(openFiles))*largeBufferBytes > m.limitBytes {
-		byteCount += measureBuffers(openFiles, includesQueued)
+		byteCount += m.measureBuffers(openFiles, includesQueued)
 	}
 	// Resident sizes count a page once for each process that has inherited it, and proportional sizes once.
 	if estimate := byteCount + privateBytes; len(processes) > 1 {
@@ -67,7 +110,7 @@ func sumProportionalSizes(processes []process) (byteCount int64) {
 }
 
 // measureKernelObjects returns the memory that needs no mapping: /tmp, which
-// includes the files of memfd_create, and System V IPC.
+// includes the files of memfd_create, and System V IPC. It must run inside the job's namespaces.
 func measureKernelObjects() int64 {
 	const inodeBytes, messageBytes, semaphoreBytes = 1 << 10, 64, 64
 	temporary := readFileSystemStatus(temporaryDirectory)
@@ -101,10 +144,10 @@ func listBufferedFiles(processes []process) (files []*openFile) {
 
 // measureBuffers returns the data in pipes and sockets. The kernel charges the data of a
 // Unix socket to its sender, which may be closed, so the readable bytes are a second lower bound.
-func measureBuffers(files []*openFile, includesQueued bool) int64 {
+func (m *memoryMeter) measureBuffers(files []*openFile, includesQueued bool) int64 {
 	var readableBytes, chargedBytes int64
 	if includesQueued {
-		readableBytes, chargedBytes = measureQueuedSockets(files)
+		m.runInside(func() { readableBytes, chargedBytes = measureQueuedSockets(files) })
 	}
 	for _, file := range files {
 		descriptor, err := duplicateDescriptor(file)

@@ -1,17 +1,27 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
+	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
-	memoryCheckInterval  = 50 * time.Millisecond
+	memoryCheckInterval = 50 * time.Millisecond
+	// cgroupCheckInterval applies where the kernel enforces the memory limit.
+	cgroupCheckInterval  = time.Second
 	storageCheckInterval = 200 * time.Millisecond
 	// A check of very many processes or files is repeated less often, so that it
 	// takes at most one part in its cost ratio of a core.
 	memoryCheckCostRatio  = 3
 	storageCheckCostRatio = 20
+	// routineStorageCheckCostRatio applies to all jobs together, for checks that nothing suggests will fail.
+	routineStorageCheckCostRatio = 50
 	// mailboxMarginBytes leaves it to the agent to refuse one request that is too large.
 	mailboxMarginBytes = 1 << 20
 )
@@ -24,74 +34,112 @@ type recheck struct {
 	passed chan struct{}
 }
 
-// limitMonitor repeats the check of one limit.
-type limitMonitor struct {
-	supervisor *supervisor
-	check      func() *Exit
-	// checkedStop is supervisor.stopNumber at the start of the last check.
-	checkedStop uint64
-}
-
-// enforceLimit returns once the job is within the limit, with the time that the check took while the job ran.
-func (m *limitMonitor) enforceLimit() time.Duration {
-	m.supervisor.awaitStopEnd(m.checkedStop)
-	m.checkedStop = m.supervisor.stopNumber.Load()
-	startedAt := time.Now()
-	violation := m.check()
-	duration := time.Since(startedAt)
-	if violation != nil {
-		request := recheck{m.check, make(chan struct{})}
-		m.supervisor.rechecks <- request
-		<-request.passed
+// startMonitors checks the job's limits whenever it has run, until its end.
+func (j *job) startMonitors() {
+	watcher, readCounter, memoryInterval := j.supervisor.polledWatcher, j.tree.readActivityCounter, memoryCheckInterval
+	if j.group != nil {
+		watcher, readCounter = j.supervisor.cgroupWatcher, j.group.ReadCPUTime
+		if j.engine == nil {
+			memoryInterval = cgroupCheckInterval
+		}
 	}
-	return duration
+	memorySignal, storageSignal := wait.NewSignal(), wait.NewSignal()
+	context.AfterFunc(j.ctx, watcher.watchCounter(readCounter, j.hasRun, memorySignal, storageSignal))
+	go j.monitorLimit(memorySignal, j.checkMemory, func(cost time.Duration) {
+		time.Sleep(memoryCheckCostRatio * cost)
+		sleepUntilTick(memoryInterval)
+	})
+	go j.monitorLimit(storageSignal, j.checkStorage, func(cost time.Duration) {
+		mayHaveExceeded := func(freeBytes int64) bool { return j.storage.mayHaveExceeded(j.setup.StorageBytes, freeBytes) }
+		waitForStorageCheck(cost, j.supervisor.countJobs(), j.storage.measureFreeSpace, mayHaveExceeded)
+	})
 }
 
-func (s *supervisor) monitorMemory() {
-	for monitor := (&limitMonitor{supervisor: s, check: s.checkMemory}); ; {
-		time.Sleep(max(memoryCheckInterval, memoryCheckCostRatio*monitor.enforceLimit()))
+// monitorLimit runs check after each notification of hasRun. waitForNextCheck gets the CPU time that the last one took.
+func (j *job) monitorLimit(hasRun wait.Signal, check func() *Exit, waitForNextCheck func(cost time.Duration)) {
+	for {
+		select {
+		case <-hasRun:
+		case <-j.ctx.Done():
+			return
+		}
+		previousPeakBytes, previousStateBytes := j.memory.peakBytes.Load(), j.storage.usedBytes.Load()
+		runtime.LockOSThread()
+		startedAt := readClock(unix.CLOCK_THREAD_CPUTIME_ID)
+		violation := check()
+		cost := readClock(unix.CLOCK_THREAD_CPUTIME_ID) - startedAt
+		runtime.UnlockOSThread()
+		if j.memory.peakBytes.Load() != previousPeakBytes || j.storage.usedBytes.Load() != previousStateBytes {
+			j.hasRun.Notify() // The job may be idle by now, and then would not be reported again.
+		}
+		if violation != nil {
+			j.requestRecheck(recheck{check, make(chan struct{})})
+		}
+		waitForNextCheck(cost)
 	}
 }
 
-func (s *supervisor) monitorStorage() {
-	for monitor := (&limitMonitor{supervisor: s, check: s.checkStorage}); ; {
-		freeBytes := measureFreeSpace()
-		waitForStorageCheck(storageCheckCostRatio*monitor.enforceLimit(), freeBytes, measureFreeSpace)
+// requestRecheck returns once request has passed, or the job has ended.
+func (j *job) requestRecheck(request recheck) {
+	select {
+	case j.rechecks <- request:
+	case <-j.ctx.Done():
+	}
+	select {
+	case <-request.passed:
+	case <-j.ctx.Done():
 	}
 }
 
-// waitForStorageCheck waits for maxDelay, or until an eighth of freeBytes is gone: a
-// job with very many files must not fill the disk of its neighbors between two checks.
-func waitForStorageCheck(maxDelay time.Duration, freeBytes int64, measureFreeBytes func() int64) {
-	for dueAt := time.Now().Add(maxDelay); ; {
-		time.Sleep(storageCheckInterval)
-		if time.Until(dueAt) <= 0 || measureFreeBytes() < freeBytes-freeBytes/8 {
+// waitForStorageCheck follows a check that took cost. It returns early if the job may have exceeded its limit, or once an eighth
+// of the free space is gone: a job with very many files must not fill the disk of its neighbors between two checks.
+func waitForStorageCheck(cost time.Duration, jobCount int, measureFreeBytes func() int64, mayHaveExceeded func(freeBytes int64) bool) {
+	startedAt, initialFreeBytes := time.Now(), measureFreeBytes()
+	for {
+		sleepUntilTick(storageCheckInterval)
+		elapsed, freeBytes := time.Since(startedAt), measureFreeBytes()
+		if elapsed >= routineStorageCheckCostRatio*time.Duration(jobCount)*cost || freeBytes < initialFreeBytes-initialFreeBytes/8 ||
+			elapsed >= storageCheckCostRatio*cost && mayHaveExceeded(freeBytes) {
 			return
 		}
 	}
 }
 
-func (s *supervisor) checkMemory() *Exit {
-	var usedBytes int64
-	if s.engine != nil {
-		var totalBytes int64
-		totalBytes, usedBytes = s.engine.measureMemory()
-		s.memory.recordPeak(totalBytes)
-	} else {
-		usedBytes = s.memory.measureBytes()
+// findMemoryKill returns the exit of a job of which the kernel has killed a process at the job's limit, or nil.
+func (j *job) findMemoryKill() *Exit {
+	if j.group == nil || !j.group.HasExceededMemory() {
+		return nil
 	}
-	return compareUsage("memory_bytes", usedBytes, s.setup.MemoryBytes)
+	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes)}
 }
 
-func (s *supervisor) checkStorage() *Exit {
-	if s.engine != nil {
+func (j *job) checkMemory() *Exit {
+	if exit := j.findMemoryKill(); exit != nil {
+		return exit
+	}
+	var usedBytes int64
+	switch {
+	case j.engine != nil:
+		var totalBytes int64
+		totalBytes, usedBytes = j.engine.measureMemory()
+		j.memory.recordPeak(totalBytes)
+	case j.group != nil:
+		usedBytes = j.memory.measureCgroup(j.group).HeldBytes
+	default:
+		usedBytes = j.memory.measureBytes()
+	}
+	return compareUsage("memory_bytes", usedBytes, j.setup.MemoryBytes)
+}
+
+func (j *job) checkStorage() *Exit {
+	if j.engine != nil {
 		var sum storageSum
-		sum.addTree(mailboxDirectory, nil)
-		if exit := compareUsage("limit on outputs in transit", sum.getTotal(), s.setup.Engine.MaxBodyBytes+mailboxMarginBytes); exit != nil {
+		sum.addTree(getRootPath(j.tree.initID)+mailboxDirectory, nil)
+		if exit := compareUsage("limit on outputs in transit", sum.getTotal(), j.setup.Engine.MaxBodyBytes+mailboxMarginBytes); exit != nil {
 			return exit
 		}
 	}
-	return compareUsage("state_bytes", s.storage.measureBytes(s.setup.ExemptsOverhead), s.setup.StorageBytes)
+	return compareUsage("state_bytes", j.storage.measureBytes(j.setup.ExemptsOverhead), j.setup.StorageBytes)
 }
 
 func compareUsage(name string, usedBytes, limitBytes int64) *Exit {

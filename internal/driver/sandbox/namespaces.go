@@ -5,24 +5,84 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
+	"github.com/kobalt-orbital/umbra/internal/driver/initprocess"
 )
 
 // The new root is assembled at stagingRoot. Any directory would do, because the
 // sources of the mounts are opened before it is covered.
 const stagingRoot = "/tmp"
 
-// setUpNamespaces turns the supervisor's namespaces into the job's environment.
-func setUpNamespaces(config setup) error {
+// namespaces is the environment of one job. A thread of the supervisor builds it, and stays in it.
+type namespaces struct {
+	init       *initprocess.Process
+	initHandle processHandle
+	tree       *processTree
+	// freeDescriptor is the lowest that process 1 does not use.
+	freeDescriptor int
+	calls          chan func()
+	released       chan struct{}
+}
+
+// createNamespaces starts process 1 in the job's root file system. group may be nil.
+func createNamespaces(config setup, group *cgroup.Group, standardFiles [3]*os.File) (*namespaces, error) {
+	n, created := &namespaces{calls: make(chan func()), released: make(chan struct{})}, make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, and process 1 with the thread.
+		created <- n.enterNamespaces(config, group, standardFiles)
+		for {
+			select {
+			case call := <-n.calls:
+				call()
+			case <-n.released:
+				return
+			}
+		}
+	}()
+	if err := <-created; err != nil {
+		n.release()
+		return nil, err
+	}
+	return n, nil
+}
+
+// runInside runs call with the job's root, working directory, IPC objects and network, unless n is released. call must not block.
+func (n *namespaces) runInside(call func()) {
+	done := make(chan struct{})
+	select {
+	case n.calls <- func() { call(); close(done) }:
+		<-done
+	case <-n.released:
+	}
+}
+
+// release kills the processes of n, and waits for that.
+func (n *namespaces) release() {
+	n.initHandle.sendKill()
+	n.initHandle.awaitExit()
+	close(n.released)
+	if n.initHandle.Close() == nil {
+		n.init.Release()
+	}
+}
+
+func (n *namespaces) enterNamespaces(config setup, group *cgroup.Group, standardFiles [3]*os.File) error {
+	flags := unix.CLONE_FS | unix.CLONE_NEWNS | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+	if !config.AllowNetwork {
+		flags |= unix.CLONE_NEWNET
+	}
+	if err := unix.Unshare(flags); err != nil {
+		return os.NewSyscallError("unshare", err)
+	}
 	unix.Umask(0o022)
 	entries, err := listRootEntries(config.Spec)
 	if err != nil {
@@ -36,43 +96,42 @@ func setUpNamespaces(config setup) error {
 			return err
 		}
 	}
-	if err := enterNewRoot(config.Spec, entries); err != nil {
+	if err := buildRoot(config.Spec, entries); err != nil {
 		return err
 	}
-	// The job's own user namespace is the only one, so it cannot gain capabilities. An engine
-	// nests another in it, and has a process and a few threads for each process of the job.
-	namespaceCount, threadCount := "1", uint64(maxThreadCount)
-	if config.Engine != nil {
-		namespaceCount, threadCount = "3", 4*maxThreadCount
+	// The kernel mounts a new /proc only while another is visible.
+	if err := n.startInit(group, standardFiles, config.Engine != nil); err != nil {
+		return err
+	}
+	if err := enterRoot(); err != nil {
+		return err
 	}
 	if !config.AllowNetwork {
 		if err := enableLoopback(); err != nil {
 			return fmt.Errorf("enable loopback: %w", err)
 		}
 	}
-	return errors.Join(
-		// Whatever the agent inherited, such as an open directory, would lead outside.
-		os.NewSyscallError("close_range", unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)),
-		os.NewSyscallError("sethostname", unix.Sethostname([]byte("umbra"))),
-		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte(namespaceCount), 0),
-		// Under memory pressure, the kernel kills a job before the agent.
-		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
-		lowerLimit(unix.RLIMIT_NPROC, threadCount, threadCount),
-		lowerLimit(unix.RLIMIT_CORE, 0, 0),
-		// With these, the job cannot leave the scheduling policy that it starts with.
-		lowerLimit(unix.RLIMIT_NICE, 0, 0),
-		lowerLimit(unix.RLIMIT_RTPRIO, 0, 0),
-		os.Chdir(WorkingDirectory),
-	)
+	return errors.Join(os.NewSyscallError("sethostname", unix.Sethostname([]byte("umbra"))), os.Chdir(WorkingDirectory))
 }
 
-// lowerLimit sets the soft and hard limits of resource, each within the present hard one.
-func lowerLimit(resource int, soft, hard uint64) error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(resource, &limit); err != nil {
-		return os.NewSyscallError("getrlimit", err)
+func (n *namespaces) startInit(group *cgroup.Group, standardFiles [3]*os.File, hasEngine bool) (err error) {
+	config := initprocess.Config{StandardFiles: standardFiles, ReportsOrphans: hasEngine, AddSetup: func(script *initprocess.Script) {
+		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
+		script.AddCall("mount /proc", unix.SYS_MOUNT, "proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV, "hidepid=ptraceable")
+	}}
+	if group != nil {
+		config.ExtraFiles, err = group.OpenEntries()
+		defer closeFiles(config.ExtraFiles)
 	}
-	return os.NewSyscallError("setrlimit", syscall.Setrlimit(resource, &syscall.Rlimit{Cur: min(soft, limit.Max), Max: min(hard, limit.Max)}))
+	if err == nil {
+		n.init, err = initprocess.Start(config)
+	}
+	if err != nil {
+		return err
+	}
+	n.tree, n.freeDescriptor = &processTree{initID: n.init.ID}, initprocess.FirstExtraDescriptor+len(config.ExtraFiles)
+	n.initHandle, err = openProcess(n.init.ID)
+	return cmp.Or(n.init.AwaitSetup(), err)
 }
 
 // changeOwner gives a tree to the job. No process of the job exists yet.
@@ -90,7 +149,8 @@ func changeOwner(directory string, ownerID int) error {
 	})
 }
 
-func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
+// buildRoot makes the job's root, without /proc, the current directory.
+func buildRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
@@ -142,6 +202,11 @@ func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 			return fmt.Errorf("mount %s: %w", target, err)
 		}
 	}
+	return nil
+}
+
+// enterRoot makes the current directory the read-only root.
+func enterRoot() error {
 	// With both arguments ".", the old root ends up on top of the new one.
 	if err := unix.PivotRoot(".", "."); err != nil {
 		return os.NewSyscallError("pivot_root", err)

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
 const probeLimitBytes = 64 << 20
 
 // Probe starts, pauses and ends a trial command. Its error says why this host cannot run sandboxes.
-func Probe(allowNetwork bool) error {
+// delegated is a Spec.Cgroup.
+func Probe(allowNetwork bool, delegated cgroup.Paths) error {
 	directory, err := os.MkdirTemp("", "umbra-probe")
 	if err != nil {
 		return err
@@ -23,7 +26,7 @@ func Probe(allowNetwork bool) error {
 	defer output.Close()
 	trial, err := Start(context.Background(), Spec{
 		Command: []string{"/bin/sh", "-c", "echo; exec /bin/sleep 60"}, StateDirectory: directory,
-		StorageBytes: probeLimitBytes, MemoryBytes: probeLimitBytes, AllowNetwork: allowNetwork,
+		StorageBytes: probeLimitBytes, MemoryBytes: probeLimitBytes, AllowNetwork: allowNetwork, Cgroup: delegated,
 		GetLeaseExpiry: func() time.Time { return time.Now().Add(time.Minute) },
 	}, outputWriter, os.Stderr)
 	outputWriter.Close()

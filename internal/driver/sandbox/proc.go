@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"iter"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The functions of this file read the sandbox's /proc while the job changes it,
+// The functions of this file read /proc while the job changes it,
 // so whatever has vanished counts as empty.
 
 // clockTick is the unit of the times in /proc/PID/stat on both supported architectures.
@@ -80,25 +81,21 @@ func listNumbers(directory string) (numbers []int) {
 	return numbers
 }
 
-// listJobProcessIDs returns every process but the supervisor.
-func listJobProcessIDs() []int {
-	return slices.DeleteFunc(listNumbers("/proc"), func(id int) bool { return id == 1 })
+// writeText writes a new file, or one of /proc.
+func writeText(path, text string) error {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+	if err == nil {
+		_, err = unix.Write(descriptor, []byte(text))
+		unix.Close(descriptor)
+	}
+	return os.NewSyscallError("write "+path, err)
 }
 
-func listJobThreads() (threadIDs []int) {
-	for _, id := range listJobProcessIDs() {
-		threadIDs = append(threadIDs, listNumbers(getProcDirectory(id)+"/task")...)
-	}
-	return threadIDs
-}
+func listThreads(processID int) []int { return listNumbers(getProcDirectory(processID) + "/task") }
 
-func listJobProcesses() (processes []process) {
-	for _, id := range listJobProcessIDs() {
-		if p, ok := parseProcess(id, readText(getProcDirectory(id)+"/stat")); ok && p.state != "X" {
-			processes = append(processes, p)
-		}
-	}
-	return processes
+func readProcess(id int) (p process, exists bool) {
+	p, exists = parseProcess(id, readText(getProcDirectory(id)+"/stat"))
+	return p, exists && p.state != "X"
 }
 
 func parseProcess(id int, stat string) (p process, ok bool) {
@@ -120,7 +117,7 @@ func parseProcess(id int, stat string) (p process, ok bool) {
 // descriptors. Its own shows none once its first thread has exited.
 func (p process) findLiveDirectory() string {
 	if p.state == "Z" {
-		for _, threadID := range listNumbers(getProcDirectory(p.id) + "/task") {
+		for _, threadID := range listThreads(p.id) {
 			if threadID != p.id {
 				return getProcDirectory(threadID)
 			}
@@ -137,8 +134,10 @@ func sharesAddressSpace(firstID, secondID int) bool {
 }
 
 // sumFields returns the sum of the named values of a file of "name value" or "name: value" lines.
-func sumFields(path string, names ...string) (sum int64) {
-	for line := range strings.Lines(readText(path)) {
+func sumFields(path string, names ...string) int64 { return sumTextFields(readText(path), names...) }
+
+func sumTextFields(text string, names ...string) (sum int64) {
+	for line := range strings.Lines(text) {
 		if end := strings.IndexAny(line, ": "); end > 0 && slices.Contains(names, line[:end]) {
 			sum += parseInteger(strings.TrimSuffix(strings.TrimSpace(line[end+1:]), " kB"))
 		}
@@ -234,7 +233,7 @@ func readFileSystemStatus(path string) (status unix.Statfs_t) {
 }
 
 func hasRunningThread(processID int) bool {
-	return slices.ContainsFunc(listNumbers(getProcDirectory(processID)+"/task"), func(threadID int) bool {
+	return slices.ContainsFunc(listThreads(processID), func(threadID int) bool {
 		thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
 		return thread.state == "R"
 	})

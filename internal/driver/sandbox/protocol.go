@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
 // The paths that a command sees.
@@ -31,8 +32,11 @@ const (
 const (
 	// supervisorName, as argv[0], makes the binary run as the supervisor.
 	supervisorName = "umbra-sandbox"
-	// controlDescriptor is the supervisor's end of the control socket.
-	controlDescriptor = 3
+	// connectionDescriptor is the supervisor's end of the connection. A message on that is either up to maxRenewalCount
+	// leaseRenewals, or one byte with the sandboxFileCount files of a new sandbox: its control socket, stdin, stdout and stderr.
+	connectionDescriptor = 3
+	maxRenewalCount      = 256
+	sandboxFileCount     = 4
 
 	// leaseRenewalInterval is how often the supervisor is told Spec.GetLeaseExpiry.
 	leaseRenewalInterval = 500 * time.Millisecond
@@ -44,8 +48,8 @@ const (
 
 	// MaxProcessCount bounds the processes and threads of a sandbox.
 	MaxProcessCount = 4096
-	// maxThreadCount lets the supervisor create threads while the job is at that limit.
-	maxThreadCount = MaxProcessCount + 64
+	// kernelMarginBytes is for the kernel's memory on behalf of a small job.
+	kernelMarginBytes = 2 << 20
 )
 
 // ExitFileName appears in Engine.MailboxDirectory once the command has ended.
@@ -70,6 +74,8 @@ type Spec struct {
 	ExemptsOverhead bool
 	// MemoryBytes bounds anonymous and shared memory, /tmp, page tables, and the buffers of pipes and sockets.
 	MemoryBytes int64
+	// Cgroup, if set, is a result of [cgroup.Claim]. The sandbox then gets a cgroup below it.
+	Cgroup cgroup.Paths
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.
 	AllowNetwork bool
 	// Executable is mounted at ExecutablePath. It defaults to the caller's.
@@ -81,6 +87,26 @@ type Spec struct {
 	// GetLeaseExpiry returns the time at which the supervisor suspends the job by itself:
 	// a caller that has stalled can neither enforce a limit nor stop a fenced job.
 	GetLeaseExpiry func() time.Time `json:"-"`
+}
+
+// getThreadLimit allows for an engine, which has a process and a few threads for each process of the job.
+func (s Spec) getThreadLimit() int64 {
+	if s.Engine != nil {
+		return 4*MaxProcessCount + 256
+	}
+	return MaxProcessCount
+}
+
+// computeKernelMemoryLimit returns the limit of the sandbox's cgroup. mayHandleImage is set while an engine may save or restore an image.
+func (s Spec) computeKernelMemoryLimit(mayHandleImage bool) int64 {
+	engineBytes := s.MemoryBytes + guestMarginBytes + engineMarginBytes + engineHelperBytes
+	switch {
+	case s.Engine == nil:
+		return s.MemoryBytes + kernelMarginBytes
+	case mayHandleImage:
+		return imageMemoryFactor * engineBytes
+	}
+	return engineBytes
 }
 
 // Engine describes the gVisor instance of a sandbox.
@@ -105,20 +131,36 @@ type Engine struct {
 type setup struct {
 	Spec
 	// OwnerID is the job's user and group ID in the supervisor's namespace.
-	OwnerID int
+	OwnerID   int
+	SandboxID uint64
+}
+
+// lease has values of readMonotonicClock. They are absolute, so that a lease gains nothing from waiting in a socket.
+type lease struct{ ReadAt, ExpiresAt time.Duration }
+
+func readLease(getLeaseExpiry func() time.Time) lease {
+	// In this order, a stall between the two clock readings shortens the lease.
+	now := readMonotonicClock()
+	return lease{now, now + time.Until(getLeaseExpiry())}
+}
+
+type leaseRenewal struct {
+	SandboxID uint64
+	Lease     lease
 }
 
 // directive is every later message to the supervisor. Each replaces the previous one.
 type directive struct {
-	// Share is the fraction of the time that the job may run.
+	// Share is the fraction of the host's cores that the job may use.
 	Share float64
 	// IsHeld stops the job although it has a share.
 	IsHeld bool
+	// IsHalted stops a job without a share, which otherwise may keep the least CPU quota.
+	IsHalted bool
 	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
 	CoreLimit float64
-	// ExpiresAt is the value of readMonotonicClock from which Share is void. It is
-	// absolute, so that a directive gains nothing from waiting in the socket.
-	ExpiresAt time.Duration
+	// Lease stops the job when it expires.
+	Lease lease
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64
 	// Signal, when it first is nonzero, is sent to the command, or prevents its start.
@@ -127,18 +169,23 @@ type directive struct {
 
 // readMonotonicClock returns a time that the supervisor shares with its caller,
 // since a sandbox has no time namespace.
-func readMonotonicClock() time.Duration {
+func readMonotonicClock() time.Duration { return readClock(unix.CLOCK_MONOTONIC) }
+
+func readClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an unknown clock
+	_ = unix.ClockGettime(clockID, &now) // fails only for an unknown clock
 	return time.Duration(now.Nano())
 }
 
 // event is a message from the supervisor. The first one ends the setup.
 type event struct {
 	SetupError  string        `json:",omitempty"`
+	InitID      int           `json:",omitempty"`
 	PauseNumber uint64        `json:",omitempty"`
 	Usage       *driver.Usage `json:",omitempty"`
 	Exit        *Exit         `json:",omitempty"`
+	// IsIdle says that Usage holds until the next one, which follows within maxUsageAge once the job runs.
+	IsIdle bool `json:",omitempty"`
 	// HasCommandEnded announces Exit, which follows a last measurement of the state directory.
 	HasCommandEnded bool `json:",omitempty"`
 	// Share, CoreLimit and Signal are those of the directive in effect.

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,14 +21,12 @@ type fakeSupervisor struct {
 	decoder *json.Decoder
 }
 
-// connectFakeSupervisor returns a sandbox whose supervisor process is script, which takes no part in the protocol.
-func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (*Sandbox, *fakeSupervisor) {
-	control, remoteControl, err := createControlSocket()
+func connectFakeSupervisor(t *testing.T, leaseExpiry time.Time) (*Sandbox, *fakeSupervisor) {
+	control, remoteControl, err := createSocketPair(unix.SOCK_STREAM)
 	require.NoError(t, err)
-	s := newSandbox(control, exec.Command("/bin/sh", "-c", script))
-	require.NoError(t, s.supervisor.Start())
+	s := newSandbox(Spec{GetLeaseExpiry: func() time.Time { return leaseExpiry }}, control)
 	go s.receiveEvents(json.NewDecoder(control))
-	go s.sendDirectives(func() time.Time { return leaseExpiry })
+	go s.sendDirectives()
 	t.Cleanup(func() {
 		remoteControl.Close()
 		s.Kill()
@@ -56,7 +52,7 @@ func TestOrderHoldsEverySettingAndNeverExtendsTheLease(t *testing.T) {
 	leaseExpiry := time.Now().Add(time.Hour)
 	remainingTime := time.Until(leaseExpiry)
 	latestExpiry := readMonotonicClock() + remainingTime
-	s, supervisor := connectFakeSupervisor(t, "true", leaseExpiry)
+	s, supervisor := connectFakeSupervisor(t, leaseExpiry)
 
 	s.SetCoreLimit(2)
 	s.Signal(unix.SIGUSR1)
@@ -64,13 +60,13 @@ func TestOrderHoldsEverySettingAndNeverExtendsTheLease(t *testing.T) {
 	s.SetShare(0.5)
 
 	received := supervisor.awaitOrder(func(o directive) bool { return o.Share == 0.5 })
-	if received.CoreLimit != 2 || received.Signal != unix.SIGUSR1 || received.ExpiresAt > latestExpiry || received.ExpiresAt < latestExpiry-time.Minute {
+	if received.CoreLimit != 2 || received.Signal != unix.SIGUSR1 || received.Lease.ExpiresAt > latestExpiry || received.Lease.ExpiresAt < latestExpiry-time.Minute {
 		t.Errorf("directive = %+v, expected 2 cores, the first signal, and an expiry just before %d", received, latestExpiry)
 	}
 }
 
 func TestReportOfEarlierPauseDoesNotEndLaterOne(t *testing.T) {
-	s, supervisor := connectFakeSupervisor(t, "true", time.Now())
+	s, supervisor := connectFakeSupervisor(t, time.Now())
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	_ = s.Pause(cancelled)
@@ -88,7 +84,7 @@ func TestReportOfEarlierPauseDoesNotEndLaterOne(t *testing.T) {
 }
 
 func TestExitEventCarriesTheFinalUsage(t *testing.T) {
-	s, supervisor := connectFakeSupervisor(t, "true", time.Now())
+	s, supervisor := connectFakeSupervisor(t, time.Now())
 	expectedExit, expectedUsage := Exit{Code: 3, Failure: "reason"}, driver.Usage{Age: 3, CPUTime: 2, PeakMemoryBytes: 1}
 
 	supervisor.sendEvent(event{Exit: &expectedExit, Usage: &expectedUsage})
@@ -100,13 +96,11 @@ func TestExitEventCarriesTheFinalUsage(t *testing.T) {
 }
 
 func TestSupervisorThatEndsWithoutExitEventIsNoSuccess(t *testing.T) {
-	for script, isHostFault := range map[string]bool{"exit 0": false, "exit 2": false, "kill -KILL $$": true} {
-		s, supervisor := connectFakeSupervisor(t, script, time.Now())
-		_, err := supervisor.control.WriteString(`{"Exit": {"Code": 0`)
-		require.NoError(t, errors.Join(err, supervisor.control.Close()))
+	s, supervisor := connectFakeSupervisor(t, time.Now())
+	_, err := supervisor.control.WriteString(`{"Exit": {"Code": 0`)
+	require.NoError(t, errors.Join(err, supervisor.control.Close()))
 
-		if exit := s.Wait(); !strings.Contains(exit.Failure, "ended unexpectedly") || exit.IsHostFault != isHostFault {
-			t.Errorf("%s: exit = %+v, expected a failure with IsHostFault=%t", script, exit, isHostFault)
-		}
+	if exit := s.Wait(); exit != lostExit {
+		t.Errorf("exit = %+v, expected %+v", exit, lostExit)
 	}
 }

@@ -26,14 +26,23 @@ func TestMemoryLimitCountsQueuedSockets(t *testing.T) {
 	startProgram(t, socketQueuePrelude+"queue_sockets(100); time.sleep(0.3)", 32<<20, 1<<20).requireSuccess()
 }
 
-func TestMemoryLimitCountsQueuedPipes(t *testing.T) {
-	p := startProgram(t, `
+const queuePipes = `
 for _ in range(20):
     reader, writer = os.pipe2(os.O_NONBLOCK)
     libc.fcntl(writer, 1031, MIB) # F_SETPIPE_SZ
     os.close(create_file(writer, MIB))
     keep_queued(reader)
-time.sleep(0.5)`, 16<<20, 1<<20)
+`
+
+func TestCgroupCountsQueuedPipes(t *testing.T) {
+	t.Parallel()
+	if exit := startProgram(t, queuePipes, 16<<20, 1<<20, useCgroup).Wait(); !strings.Contains(exit.Failure, "memory_bytes") {
+		t.Errorf("exit = %+v, expected a failure that names memory_bytes", exit)
+	}
+}
+
+func TestMemoryLimitCountsQueuedPipes(t *testing.T) {
+	p := startProgram(t, queuePipes+`time.sleep(0.5)`, 16<<20, 1<<20)
 	var violation error
 	if exit := p.Wait(); exit == (Exit{}) {
 		violation = fmt.Errorf("exit = %+v, expected a failure that names memory_bytes", exit)

@@ -10,50 +10,84 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
-// childEvent is an exit or a ptrace stop.
-type childEvent struct {
-	id     int
-	status unix.WaitStatus
+// reaper collects the events of the supervisor's children and tracees on a thread of its own. An exec waits until
+// the traced threads of its process are reaped, and holds a lock for which a freezer's PTRACE_SEIZE may be waiting.
+type reaper struct {
+	mutex sync.Mutex
+	// queues has the key of readNamespaceID.
+	queues map[uint64]*stopQueue
 }
 
-// reaper collects the events of the supervisor's children and tracees on a thread of its own. An exec waits until
-// the traced threads of its process are reaped, and holds a lock for which the freezer's PTRACE_SEIZE may be waiting.
-type reaper struct {
-	// hasEvents is notified after each SIGCHLD.
-	hasEvents wait.Signal
-	mutex     sync.Mutex
-	events    []childEvent
+// stopQueue holds the ptrace stops of one job.
+type stopQueue struct {
+	reaper      *reaper
+	namespaceID uint64
+	hasStops    wait.Signal
+	stops       []tracedStop
+}
+
+type tracedStop struct {
+	threadID int
+	status   unix.WaitStatus
 }
 
 func startReaper() *reaper {
-	r, signals := &reaper{hasEvents: wait.NewSignal()}, make(chan os.Signal, 1)
+	r, signals := &reaper{queues: map[uint64]*stopQueue{}}, make(chan os.Signal, 1)
 	signal.Notify(signals, unix.SIGCHLD)
 	go func() {
 		for range signals {
-			r.collectEvents()
-			r.hasEvents.Notify()
+			for hasMore := true; hasMore; {
+				hasMore = r.collectEvent()
+			}
 		}
 	}()
 	return r
 }
 
-func (r *reaper) collectEvents() {
+// collectEvent reports whether there was one.
+func (r *reaper) collectEvent() bool {
+	var status unix.WaitStatus
+	threadID, _ := unix.Wait4(-1, &status, unix.WALL|unix.WNOHANG, nil)
+	if threadID <= 0 || !status.Stopped() {
+		return threadID > 0
+	}
+	namespaceID := readNamespaceID(threadID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for {
-		var event childEvent
-		if event.id, _ = unix.Wait4(-1, &event.status, unix.WALL|unix.WNOHANG, nil); event.id <= 0 {
-			return
-		}
-		r.events = append(r.events, event)
+	if queue := r.queues[namespaceID]; queue != nil {
+		queue.stops = append(queue.stops, tracedStop{threadID, status})
+		queue.hasStops.Notify()
 	}
+	return true
 }
 
-// takeEvents returns the events since its last call, including those whose SIGCHLD is pending.
-func (r *reaper) takeEvents() (events []childEvent) {
-	r.collectEvents()
+// readNamespaceID identifies the PID namespace of a thread. It is 0 for one that is gone.
+func readNamespaceID(threadID int) uint64 {
+	var status unix.Stat_t
+	_ = unix.Stat(getProcDirectory(threadID)+"/ns/pid", &status)
+	return status.Ino
+}
+
+// addQueue collects the stops in the PID namespace whose process 1 has initID.
+func (r *reaper) addQueue(initID int) *stopQueue {
+	queue := &stopQueue{reaper: r, namespaceID: readNamespaceID(initID), hasStops: wait.NewSignal()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	events, r.events = r.events, nil
-	return events
+	r.queues[queue.namespaceID] = queue
+	return queue
+}
+
+func (q *stopQueue) takeStops() (stops []tracedStop) {
+	q.reaper.mutex.Lock()
+	defer q.reaper.mutex.Unlock()
+	stops, q.stops = q.stops, nil
+	return stops
+}
+
+func (q *stopQueue) close() {
+	q.reaper.mutex.Lock()
+	defer q.reaper.mutex.Unlock()
+	if q.reaper.queues[q.namespaceID] == q { // The kernel reuses the ID of a namespace that is gone.
+		delete(q.reaper.queues, q.namespaceID)
+	}
 }

@@ -50,7 +50,7 @@ for index in range(6):
         assert count == 0 and time.monotonic() - started_at >= 0.3, count
     if has_event: os.read(reader, 1)
     else: assert time.monotonic() - started_at >= 0.3`, 1<<30, 1<<20)
-	p.SetShare(0.5)
+	p.stopPeriodically()
 	p.requireSuccess()
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 )
 
-// This file describes a job's root file system. An engine gives its job the supervisor's root, so it holds for both kinds of sandbox.
+// This file describes a job's root file system. An engine gives its job the sandbox's root, so it holds for both kinds of sandbox.
 
 var (
 	devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
@@ -120,8 +120,7 @@ func populateRoot(spec Spec) error {
 		os.Mkdir("dev", 0o755),
 		os.Mkdir("umbra", 0o755),
 		createLauncher(spec),
-		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
-		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
+		os.Mkdir("proc", 0o755),
 		mountScratchDirectories(temporaryBytes),
 		os.Symlink("/proc/self/fd", "dev/fd"),
 		os.Symlink("/proc/self/fd/0", "dev/stdin"),

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"sync"
 	"syscall"
 	"time"
@@ -16,13 +15,17 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
-// Sandbox is a running supervisor. It is safe for concurrent use.
+const maxUsageAge = time.Second
+
+// Sandbox is the caller's side of one job of the supervisor. It is safe for concurrent use.
 type Sandbox struct {
-	spec             Spec
-	supervisor       *exec.Cmd
-	cgroup           *cgroup
+	spec Spec
+	// initID and initHandle are those of the sandbox's process 1.
+	initID           int
+	initHandle       processHandle
 	control          *os.File
 	directiveChanged wait.Signal
 	// commandEnded is closed no later than done.
@@ -34,6 +37,7 @@ type Sandbox struct {
 	directive directive
 	// measurement is the last event with a usage.
 	measurement      event
+	measuredAt       time.Time
 	isEngineLaunched bool
 	wasSignalled     bool
 	lastPauseNumber  uint64
@@ -43,6 +47,10 @@ type Sandbox struct {
 // Start creates a sandbox. The command starts with the first positive share.
 // The caller may close stdout and stderr once Start has returned.
 func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, error) {
+	return sharedConnection.startSandbox(ctx, spec, stdout, stderr)
+}
+
+func (c *connection) startSandbox(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -51,111 +59,69 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 	if spec.RootDirectory != "" {
 		spec.Loader = findLoader()
 	}
-	control, remoteControl, err := createControlSocket()
+	stdin, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
 	}
-	attributes, ownerID := buildSupervisorAttributes(spec.AllowNetwork)
-	s := newSandbox(control, &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{supervisorName}, Env: []string{"GOMAXPROCS=2"},
-		Stdout: stdout, Stderr: stderr, ExtraFiles: []*os.File{remoteControl}, SysProcAttr: attributes,
-	})
-	s.spec = spec
-	marginBytes := int64(supervisorMarginBytes)
+	defer stdin.Close()
 	if spec.Engine != nil {
-		s.supervisor.Stdin = spec.Engine.Notifications
-		marginBytes += guestMarginBytes + engineMarginBytes
+		stdin = spec.Engine.Notifications
 	}
-	err = s.startSupervisor(spec.MemoryBytes, marginBytes)
+	control, remoteControl, err := createSocketPair(unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	sandboxID, err := c.addSandbox([...]*os.File{remoteControl, stdin, stdout, stderr}, spec.GetLeaseExpiry)
 	remoteControl.Close()
 	if err != nil {
 		control.Close()
 		return nil, err
 	}
-	if spec.Engine != nil {
-		s.cgroup.scaleLimit(imageMemoryFactor)
-	}
+	s := newSandbox(spec, control)
 	decoder := json.NewDecoder(control)
-	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, OwnerID: ownerID})
-	go s.receiveEvents(decoder)
+	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, OwnerID: getOwnerID(), SandboxID: sandboxID})
+	go func() {
+		s.receiveEvents(decoder)
+		c.removeSandbox(sandboxID)
+	}()
 	if err != nil {
 		s.Kill()
 		return nil, fmt.Errorf("set up sandbox: %w", err)
 	}
-	go s.sendDirectives(spec.GetLeaseExpiry)
+	go s.sendDirectives()
 	return s, nil
 }
 
-func newSandbox(control *os.File, supervisor *exec.Cmd) *Sandbox {
+func newSandbox(spec Spec, control *os.File) *Sandbox {
 	return &Sandbox{
-		supervisor: supervisor, control: control, directiveChanged: wait.NewSignal(),
+		spec: spec, control: control, directiveChanged: wait.NewSignal(),
 		commandEnded: make(chan struct{}), done: make(chan struct{}), measurement: event{Usage: &driver.Usage{}},
 	}
 }
 
-func createControlSocket() (local, remote *os.File, err error) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	return os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control"), nil
-}
-
-func (s *Sandbox) startSupervisor(memoryBytes, marginBytes int64) (err error) {
-	s.cgroup, err = createCgroup(memoryBytes, marginBytes)
-	if err != nil {
-		return fmt.Errorf("create cgroup: %w", err)
-	}
-	if attributes := s.supervisor.SysProcAttr; s.cgroup != nil {
-		attributes.UseCgroupFD, attributes.CgroupFD = true, int(s.cgroup.directory.Fd())
-	}
-	if err := s.supervisor.Start(); err != nil {
-		s.cgroup.remove()
-		return fmt.Errorf("create namespaces (are user namespaces enabled?): %w", err)
-	}
-	return nil
-}
-
-// buildSupervisorAttributes makes the supervisor root in its own user namespace.
-// An ordinary user can map only itself. Root maps every ID, so that the job can
-// be nobody.
-func buildSupervisorAttributes(allowNetwork bool) (attributes *syscall.SysProcAttr, ownerID int) {
-	isRoot, idCount := os.Geteuid() == 0, 1
-	if isRoot {
-		idCount, ownerID = nobodyID+1, nobodyID
-	}
-	attributes = &syscall.SysProcAttr{
-		Setsid:      true,
-		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: idCount}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: idCount}},
-
-		GidMappingsEnableSetgroups: isRoot,
-	}
-	if isRoot {
-		attributes.GidMappings[0].HostID = 0
-		attributes.Credential = &syscall.Credential{}
-	}
-	if !allowNetwork {
-		attributes.Cloneflags |= unix.CLONE_NEWNET
-	}
-	return attributes, ownerID
-}
-
 func (s *Sandbox) awaitSetup(ctx context.Context, decoder *json.Decoder, request setup) error {
-	stop := context.AfterFunc(ctx, func() { s.control.Close() })
-	defer stop()
-	if err := json.NewEncoder(s.control).Encode(request); err != nil {
-		return errors.Join(context.Cause(ctx), err)
-	}
+	stop := context.AfterFunc(ctx, s.requestKill)
 	var first event
-	if err := decoder.Decode(&first); err != nil {
+	err := json.NewEncoder(s.control).Encode(request)
+	if err == nil {
+		err = decoder.Decode(&first)
+	}
+	if isCancelled := !stop(); isCancelled || err != nil {
 		return errors.Join(context.Cause(ctx), err)
 	}
 	if first.SetupError != "" {
 		return errors.New(first.SetupError)
 	}
-	return nil
+	s.initID = first.InitID
+	s.initHandle, err = openProcess(first.InitID)
+	return err
+}
+
+// requestKill ends the stream of directives.
+func (s *Sandbox) requestKill() {
+	if connection, err := s.control.SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_WR) }) // fails only if the sandbox has ended
+	}
 }
 
 func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
@@ -170,14 +136,11 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		}
 		exit = received.Exit
 		s.mutex.Lock()
-		if received.IsEngineLaunched && !s.isEngineLaunched {
-			s.cgroup.scaleLimit(1)
-		}
 		if received.PauseNumber != 0 && received.PauseNumber == s.directive.PauseNumber {
 			close(s.paused)
 		}
 		if received.Usage != nil {
-			s.measurement = received
+			s.measurement, s.measuredAt = received, time.Now()
 		}
 		s.isEngineLaunched, s.wasSignalled = received.IsEngineLaunched, received.Signal != 0
 		s.mutex.Unlock()
@@ -186,31 +149,39 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		}
 	}
 	s.control.Close()
-	// Process 1 is reaped only after every other process of its namespace.
-	err := s.supervisor.Wait()
-	unexpected := &Exit{Code: killedCode, Failure: fmt.Sprintf("the sandbox ended unexpectedly: %v", err)}
-	// No process of the job can send SIGKILL to process 1.
-	status, _ := s.supervisor.ProcessState.Sys().(syscall.WaitStatus)
-	unexpected.IsHostFault = status.Signal() == unix.SIGKILL
-	s.exit = *cmp.Or(s.cgroup.findViolation(), exit, unexpected)
-	s.cgroup.remove()
+	s.exit = *cmp.Or(exit, &lostExit)
+	if exit == nil {
+		s.cleanUpAfterSupervisor()
+	}
+	s.initHandle.Close()
 }
 
-func (s *Sandbox) sendDirectives(getLeaseExpiry func() time.Time) {
-	encoder, renewal := json.NewEncoder(s.control), time.NewTicker(leaseRenewalInterval)
-	defer renewal.Stop()
-	for {
+// cleanUpAfterSupervisor does what a supervisor that has died could not.
+func (s *Sandbox) cleanUpAfterSupervisor() {
+	s.initHandle.sendKill()
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		s.initHandle.awaitExit()
+	}()
+	// The supervisor may release its lock on the cgroups after its sockets. Their quotas delay the exit.
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(ctx, throttlePeriod)
+		cgroup.RemoveAbandoned(s.spec.Cgroup)
+	}
+}
+
+func (s *Sandbox) sendDirectives() {
+	for encoder := json.NewEncoder(s.control); ; {
 		select {
 		case <-s.directiveChanged:
-		case <-renewal.C:
 		case <-s.done:
 			return
 		}
 		s.mutex.Lock()
 		current := s.directive
 		s.mutex.Unlock()
-		// In this order, a stall between the two clock readings shortens the lease.
-		current.ExpiresAt = readMonotonicClock() + time.Until(getLeaseExpiry())
+		current.Lease = readLease(s.spec.GetLeaseExpiry)
 		if encoder.Encode(current) != nil {
 			return
 		}
@@ -224,10 +195,15 @@ func (s *Sandbox) updateDirective(update func()) {
 	s.directiveChanged.Notify()
 }
 
-// SetShare sets the fraction of the time that the job runs, from 0 to 1. It does
-// not block.
+// SetShare sets the fraction of the host's cores that the job may use, from 0 to 1. With a share of 0,
+// a job in a cgroup keeps a thousandth of a core, so that none of its system calls is interrupted. It does not block.
 func (s *Sandbox) SetShare(share float64) {
-	s.updateDirective(func() { s.directive.Share = share })
+	s.updateDirective(func() { s.directive.Share, s.directive.IsHalted = share, s.directive.IsHalted && share == 0 })
+}
+
+// Halt stops a job without a share completely, until it has a share again. It does not block.
+func (s *Sandbox) Halt() {
+	s.updateDirective(func() { s.directive.IsHalted = true })
 }
 
 // SetHeld stops or continues a job that has a share. It does not block.
@@ -266,7 +242,7 @@ func (s *Sandbox) SetCoreLimit(coreCount float64) {
 	s.updateDirective(func() { s.directive.CoreLimit = coreCount })
 }
 
-// GetUsage returns the last measurement, which is at most a second old, and whether
+// GetUsage returns the last measurement, which is at most maxUsageAge old, and whether
 // the sandbox has ended. It does not block.
 func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
 	select {
@@ -277,6 +253,9 @@ func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	usage = *s.measurement.Usage
+	if s.measurement.IsIdle {
+		usage.Age += max(0, time.Since(s.measuredAt)-maxUsageAge)
+	}
 	usage.PrecedesGrant = s.measurement.Share != s.directive.Share || s.measurement.CoreLimit != s.directive.CoreLimit
 	return usage, hasEnded
 }
@@ -320,6 +299,6 @@ func (s *Sandbox) Wait() Exit {
 
 // Kill ends every process of the sandbox, and waits for that.
 func (s *Sandbox) Kill() {
-	_ = s.supervisor.Process.Kill() // fails only if it has exited
+	s.requestKill()
 	<-s.done
 }

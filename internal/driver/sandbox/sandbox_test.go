@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
@@ -39,8 +39,9 @@ def keep_queued(descriptor, pair=socket.socketpair()):
 )
 
 var probeHost = sync.OnceValue(func() error {
+	_, _ = cgroup.Claim() // It must precede the supervisor. useCgroup reports a failure.
 	_, err := os.Stat(pythonPath)
-	return cmp.Or(err, Probe(false))
+	return cmp.Or(err, Probe(false, nil))
 })
 
 type testProgram struct {
@@ -49,31 +50,84 @@ type testProgram struct {
 	directory, outputPath string
 }
 
+type testConfig struct {
+	Spec
+	connection *connection
+}
+
+// option changes a program's sandbox, whose limits are polled by default.
+type option func(*testing.T, *testConfig)
+
+func useCgroup(t *testing.T, config *testConfig) {
+	var err error
+	config.Cgroup, err = cgroup.Claim()
+	sandboxtest.SkipIfUnavailable(t, err)
+}
+
+func useConnection(c *connection) option {
+	return func(_ *testing.T, config *testConfig) { config.connection = c }
+}
+
+func runWithEachLimiter(t *testing.T, test func(t *testing.T, limiter option)) {
+	t.Run("cgroup", func(t *testing.T) { test(t, useCgroup) })
+	t.Run("polling", func(t *testing.T) { test(t, func(*testing.T, *testConfig) {}) })
+}
+
 // createProgram returns a sandbox for a Python program, with a share of zero.
-func createProgram(t *testing.T, source string, memoryBytes, storageBytes int64) testProgram {
+func createProgram(t *testing.T, source string, memoryBytes, storageBytes int64, options ...option) testProgram {
 	t.Helper()
 	sandboxtest.SkipIfUnavailable(t, probeHost())
 	p := testProgram{t: t, directory: t.TempDir(), outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(p.outputPath)
 	require.NoError(t, err)
 	defer output.Close()
-	p.Sandbox, err = Start(t.Context(), Spec{
+	config := testConfig{connection: &sharedConnection, Spec: Spec{
 		Command: []string{pythonPath, "-uc", prelude + source}, StateDirectory: p.directory, MemoryBytes: memoryBytes, StorageBytes: storageBytes,
 		GetLeaseExpiry: func() time.Time { return time.Now().Add(time.Minute) },
-	}, output, output)
+	}}
+	for _, apply := range options {
+		apply(t, &config)
+	}
+	p.Sandbox, err = config.connection.startSandbox(t.Context(), config.Spec, output, output)
 	require.NoError(t, err)
 	t.Cleanup(p.Kill)
 	return p
 }
 
-func startProgram(t *testing.T, source string, memoryBytes, storageBytes int64) testProgram {
+func startProgram(t *testing.T, source string, memoryBytes, storageBytes int64, options ...option) testProgram {
 	t.Helper()
-	p := createProgram(t, source, memoryBytes, storageBytes)
+	p := createProgram(t, source, memoryBytes, storageBytes, options...)
 	p.SetShare(1)
 	return p
 }
 
 func (p testProgram) readOutput() string { return readText(p.outputPath) }
+
+func (p testProgram) getUsage() driver.Usage {
+	usage, _ := p.GetUsage()
+	return usage
+}
+
+func (p testProgram) findCommandID() int { return listChildren(p.initID)[0] }
+
+func (p testProgram) waitForCommandState(state string) {
+	p.t.Helper()
+	require.WaitUntil(p.t, "the command has state "+state, func() bool { return readThreadState(p.findCommandID()) == state })
+}
+
+// stopPeriodically stops the job for half of each throttlePeriod until it ends, as polling stops a busy job.
+func (p testProgram) stopPeriodically() {
+	go func() {
+		for isHeld := true; ; isHeld = !isHeld {
+			select {
+			case <-time.After(throttlePeriod / 2):
+				p.SetHeld(isHeld)
+			case <-p.done:
+				return
+			}
+		}
+	}()
+}
 
 func (p testProgram) requireSuccess() {
 	p.t.Helper()
@@ -93,10 +147,12 @@ func (p testProgram) pause() {
 func expectViolations(t *testing.T, limitName string, memoryBytes, storageBytes int64, programs map[string]string) {
 	for name, source := range programs {
 		t.Run(name, func(t *testing.T) {
-			p := startProgram(t, source+"\nhold()", memoryBytes, storageBytes)
-			if exit := p.Wait(); !strings.Contains(exit.Failure, limitName) || exit.IsHostFault {
-				t.Errorf("exit = %+v, output = %q, expected a failure that names %s", exit, p.readOutput(), limitName)
-			}
+			runWithEachLimiter(t, func(t *testing.T, limiter option) {
+				p := startProgram(t, source+"\nhold()", memoryBytes, storageBytes, limiter)
+				if exit := p.Wait(); !strings.Contains(exit.Failure, limitName) || exit.IsHostFault {
+					t.Errorf("exit = %+v, output = %q, expected a failure that names %s", exit, p.readOutput(), limitName)
+				}
+			})
 		})
 	}
 }
@@ -192,7 +248,11 @@ descriptor = os.open("file", os.O_CREAT | os.O_WRONLY)
 for index in range(4): assert libc.fallocate(descriptor, 1, ctypes.c_long(index * 4 * MIB), ctypes.c_long(4 * MIB)) == 0
 assert os.fstat(descriptor).st_blocks == 0`,
 	} {
-		t.Run(name, func(t *testing.T) { startProgram(t, source, 100<<20, 4<<20).requireSuccess() })
+		t.Run(name, func(t *testing.T) {
+			runWithEachLimiter(t, func(t *testing.T, limiter option) {
+				startProgram(t, source, 100<<20, 4<<20, limiter).requireSuccess()
+			})
+		})
 	}
 }
 
@@ -253,28 +313,33 @@ func TestBusyJobIsHeldToItsCoreLimit(t *testing.T) {
 		"short-lived children": "while True:\n    if os.fork() == 0: sum(range(100_000)); os._exit(0)\n    os.wait()",
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := createProgram(t, work, 1<<30, 1<<20)
-			p.SetCoreLimit(coreLimit)
-			p.SetShare(1)
-			require.WaitUntil(t, "the job has used 0.5 s", func() bool { usage, _ := p.GetUsage(); return usage.CPUTime > 500*time.Millisecond })
-			if usage, _ := p.GetUsage(); usage.CPUTime > scaleDuration(usage.Age, coreLimit)+toleratedTime {
-				t.Errorf("usage = %+v, expected at most %g cores", usage, coreLimit)
-			}
+			runWithEachLimiter(t, func(t *testing.T, limiter option) {
+				p := createProgram(t, work, 1<<30, 1<<20, limiter)
+				p.SetCoreLimit(coreLimit)
+				p.SetShare(1)
+				require.WaitUntil(t, "the job has used 0.5 s", func() bool { usage, _ := p.GetUsage(); return usage.CPUTime > 500*time.Millisecond })
+				if usage, _ := p.GetUsage(); usage.CPUTime > scaleDuration(usage.Age, coreLimit)+toleratedTime {
+					t.Errorf("usage = %+v, expected at most %g cores", usage, coreLimit)
+				}
+			})
 		})
 	}
 }
 
 func TestUsageIncludesExitedProcessesAndPeakMemory(t *testing.T) {
+	runWithEachLimiter(t, checkFinalUsage)
+}
+
+func checkFinalUsage(t *testing.T, limiter option) {
 	p := startProgram(t, `
 memory = b"x" * (50 * MIB)
-time.sleep(0.5)
 del memory
 for _ in range(30):
     if os.fork() == 0:
         while time.process_time() < 0.01: pass
         os._exit(0)
     os.wait()
-print(sum(os.times()[:4]))`, 1<<30, 1<<20)
+print(sum(os.times()[:4]))`, 1<<30, 1<<20, limiter)
 	p.requireSuccess()
 	var seconds float64
 	_, err := fmt.Sscan(p.readOutput(), &seconds)
@@ -300,7 +365,11 @@ if len(cpus) > 1 and os.path.exists(path) and open(path).read() == "1\n":
     assert all(os.getsid(child.pid) == child.pid for child in children)`, maxUnconfinedSessions), 1<<30, 1<<20).requireSuccess()
 }
 
-func TestJobCannotRaiseItsProcessLimitOrExhaustTheSupervisors(t *testing.T) {
+func TestJobCannotRaiseItsProcessLimitOrExhaustAnothers(t *testing.T) {
+	runWithEachLimiter(t, checkProcessLimit)
+}
+
+func checkProcessLimit(t *testing.T, limiter option) {
 	p := startProgram(t, `
 import resource
 hard_limit = resource.getrlimit(resource.RLIMIT_NPROC)[1]
@@ -310,13 +379,12 @@ libc.pthread_attr_init(attributes)
 libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(1 << 17))
 while count < 5000 and libc.pthread_create(ctypes.byref(thread), attributes, libc.pause, None) == 0: count += 1
 print(count)
-hold()`, 1<<30, 1<<20)
+hold()`, 1<<30, 1<<20, limiter)
 	require.WaitUntil(t, "the job is at its limit", func() bool { return strings.HasSuffix(p.readOutput(), "\n") })
-	var supervisorLimit unix.Rlimit
-	require.NoError(t, unix.Prlimit(p.supervisor.Process.Pid, unix.RLIMIT_NPROC, nil, &supervisorLimit))
-	if count := parseInteger(strings.TrimSpace(p.readOutput())); count == 0 || count > MaxProcessCount || supervisorLimit.Cur <= MaxProcessCount {
-		t.Errorf("the job has %q threads, and the supervisor a limit of %d, expected %d to separate them", p.readOutput(), supervisorLimit.Cur, MaxProcessCount)
+	if count := parseInteger(strings.TrimSpace(p.readOutput())); count == 0 || count > MaxProcessCount {
+		t.Errorf("the job has %q threads, expected at most %d", p.readOutput(), MaxProcessCount)
 	}
+	startProgram(t, "subprocess.run('/bin/true')", 1<<30, 1<<20, limiter).requireSuccess()
 }
 
 func TestJobCanResolveNamesAndUseLoopback(t *testing.T) {

@@ -1,15 +1,16 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/initprocess"
 )
 
 // Offsets in the kernel's struct seccomp_data. Both supported architectures are little-endian.
@@ -33,50 +34,55 @@ type filter struct {
 	storageBytes int64
 	// hasListener is set if an interceptor answers calls.
 	hasListener bool
+	// hasCgroup is set if the kernel counts the job's memory, and gives its sessions one CPU weight.
+	hasCgroup bool
 	// hasEngine is set if the filter applies to an engine, which has its own, and makes other calls than its job.
 	hasEngine bool
 }
 
-// installFilter restricts the system calls of the calling thread and of its future children,
-// and starts their interceptor. The thread must stay locked, and end with its goroutine.
-func installFilter(config setup) error {
+// canListen reports whether a filter can have a listener. A thread has at most one, and the agent's container may have taken it.
+var canListen = sync.OnceValue(func() bool {
+	result := make(chan bool)
+	go func() {
+		runtime.LockOSThread() // The filter ends with the thread.
+		program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}}
+		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(program)))
+		if errno == 0 {
+			unix.Close(int(listener))
+		}
+		result <- errno != unix.EBUSY
+	}()
+	return <-result
+})
+
+func newFilter(config setup) (filter, error) {
 	architecture, isSupported := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	if !isSupported {
-		return fmt.Errorf("no system call filter for GOARCH=%s", runtime.GOARCH)
+		return filter{}, fmt.Errorf("no system call filter for GOARCH=%s", runtime.GOARCH)
 	}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
-	}
-	f := filter{architecture: architecture, storageBytes: config.StorageBytes, hasListener: config.Engine == nil, hasEngine: config.Engine != nil}
-	listener, err := f.installProgram()
-	if errors.Is(err, unix.EBUSY) { // A thread has one listener, and the agent's container has taken it.
-		f.hasListener = false
-		_, err = f.installProgram()
-	} else if err == nil && f.hasListener {
-		go (&interceptor{listener: listener, ownerID: config.OwnerID}).serveCalls()
-	}
-	return err
+	return filter{
+		architecture: architecture, storageBytes: config.StorageBytes,
+		hasListener: config.Engine == nil && canListen(), hasCgroup: config.Cgroup != nil, hasEngine: config.Engine != nil,
+	}, nil
 }
 
-func (f filter) installProgram() (listener int, err error) {
+// addInstallation adds the calls with which a process restricts itself. The listener, if any, gets its lowest free descriptor.
+func (f filter) addInstallation(script *initprocess.Script) error {
 	instructions, err := bpf.Assemble(f.buildProgram())
 	if err != nil {
-		return 0, err
+		return err
 	}
 	raw := make([]unix.SockFilter, len(instructions))
 	for index, instruction := range instructions {
 		raw[index] = unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K}
 	}
-	var flags uintptr
+	var flags int
 	if f.hasListener {
 		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
 	}
-	program := &unix.SockFprog{Len: uint16(len(raw)), Filter: &raw[0]}
-	result, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(program)))
-	if errno != 0 {
-		return 0, os.NewSyscallError("seccomp", errno)
-	}
-	return int(result), nil
+	script.AddCall("prctl", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	script.AddCall("seccomp", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, &unix.SockFprog{Len: uint16(len(raw)), Filter: &raw[0]})
+	return nil
 }
 
 // block is a sequence of instructions that jumps nowhere beyond its end.
@@ -111,7 +117,9 @@ func matchAny(values []uint32, body ...block) (program block) {
 func (f filter) buildProgram() block {
 	allow, intercept := returnVerdict(unix.SECCOMP_RET_ALLOW), returnVerdict(unix.SECCOMP_RET_USER_NOTIF)
 	schedulingVerdict, memoryFileVerdict := intercept, intercept
-	if !f.hasListener {
+	if f.hasCgroup {
+		schedulingVerdict, memoryFileVerdict = allow, allow
+	} else if !f.hasListener {
 		schedulingVerdict, memoryFileVerdict = allow, returnErrno(unix.ENOSYS)
 	}
 	if f.hasEngine {

@@ -25,7 +25,7 @@ func TestSharedMountsMayOutnumberTheDescriptors(t *testing.T) {
 		}
 		return
 	}
-	require.NoError(t, lowerLimit(unix.RLIMIT_NOFILE, descriptorLimit, descriptorLimit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}))
 	spec := Spec{
 		Command: []string{"/bin/sh", "-c", "for path in /inputs/*; do [ -s $path ] || exit 1; done"}, StateDirectory: t.TempDir(), MemoryBytes: 64 << 20, StorageBytes: 1 << 20,
 		SharedDirectory: t.TempDir(), ReadOnlyMounts: map[string]string{}, GetLeaseExpiry: func() time.Time { return time.Now().Add(time.Minute) },

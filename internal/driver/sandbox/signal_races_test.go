@@ -33,8 +33,8 @@ func (p testProgram) pauseAndResume() {
 	time.Sleep(time.Millisecond)
 }
 
-func startUntilReady(t *testing.T, source string) testProgram {
-	p := startProgram(t, source, 1<<30, 1<<20)
+func startUntilReady(t *testing.T, source string, options ...option) testProgram {
+	p := startProgram(t, source, 1<<30, 1<<20, options...)
 	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") || p.HasFailed() })
 	return p
 }

@@ -20,9 +20,11 @@ type sleepSampler struct {
 	nextSampleAt time.Duration
 }
 
-func (s *sleepSampler) sampleThreads() {
-	if readMonotonicClock() >= s.nextSampleAt {
-		s.addSample(listJobThreads())
+// sampleThreads may skip a sample unless isLast is set, which it is when the job has become idle.
+func (s *sleepSampler) sampleThreads(tree *processTree, isLast bool) {
+	if isLast || readMonotonicClock() >= s.nextSampleAt {
+		threadIDs, _ := tree.listThreads()
+		s.addSample(threadIDs)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -50,6 +51,10 @@ func (s *storageSum) computeExemptBytes(freeBytes int64) int64 {
 // shows its size only to the host's root. It cannot grow then, so it gets the bytes that
 // neither were freed nor are visible when it is first found.
 type storageMeter struct {
+	tree *processTree
+	// usedBytes is the result of the last measurement.
+	usedBytes atomic.Int64
+
 	mutex       sync.Mutex
 	hiddenSizes map[uint64]int64
 	// These are from the end of the last measurement.
@@ -60,39 +65,56 @@ type storageMeter struct {
 // diskCounters are two upper bounds of a job's growth: other jobs change the first, and rewriting raises the second.
 type diskCounters struct{ freeBytes, writtenBytes int64 }
 
-func readDiskCounters() diskCounters {
-	counters := diskCounters{freeBytes: measureFreeSpace()}
-	for _, id := range listNumbers("/proc") { // The supervisor's count includes the processes that it has reaped.
-		counters.writtenBytes += sumFields(getProcDirectory(id)+"/io", "write_bytes")
+func (m *storageMeter) getDirectory() string { return getRootPath(m.tree.initID) + WorkingDirectory }
+
+func (m *storageMeter) readDiskCounters() diskCounters {
+	counters := diskCounters{freeBytes: m.measureFreeSpace()}
+	// The count of process 1 includes the processes that it has reaped.
+	for _, p := range append(m.tree.listProcesses(), process{id: m.tree.initID}) {
+		counters.writtenBytes += sumFields(getProcDirectory(p.id)+"/io", "write_bytes")
 	}
 	return counters
 }
 
-func measureFreeSpace() int64 {
-	status := readFileSystemStatus(WorkingDirectory)
+// computeGrowth bounds what the job has added between the readings of earlier and c.
+func (c diskCounters) computeGrowth(earlier diskCounters) int64 {
+	return min(earlier.freeBytes-c.freeBytes, c.writtenBytes-earlier.writtenBytes)
+}
+
+// mayHaveExceeded reports whether the job has written enough since the last measurement to hold more than limitBytes.
+func (m *storageMeter) mayHaveExceeded(limitBytes, freeBytes int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	unusedBytes := limitBytes - m.visibleBytes
+	return m.counters.freeBytes-freeBytes > unusedBytes && m.readDiskCounters().computeGrowth(m.counters) > unusedBytes
+}
+
+func (m *storageMeter) measureFreeSpace() int64 {
+	status := readFileSystemStatus(m.getDirectory())
 	return int64(status.Bavail) * status.Frsize
 }
 
 func (m *storageMeter) measureBytes(exemptsOverhead bool) int64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	processes := listJobProcesses()
-	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), readDiskCounters()
+	processes := m.tree.listProcesses()
+	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), m.readDiskCounters()
 	var sum storageSum
-	sockets := sum.addUnlinkedFiles(processes, hiddenExtents)
-	sum.addTree(WorkingDirectory, hiddenExtents)
-	growthBytes := min(m.counters.freeBytes-counters.freeBytes, counters.writtenBytes-m.counters.writtenBytes)
-	missingBytes := m.visibleBytes + growthBytes - sum.getTotal()
+	sockets := sum.addUnlinkedFiles(m.getDirectory(), processes, hiddenExtents)
+	sum.addTree(m.getDirectory(), hiddenExtents)
+	missingBytes := m.visibleBytes + counters.computeGrowth(m.counters) - sum.getTotal()
 	// Reading a socket's queue delays its release if the job closes it meanwhile, so that needs a reason.
 	if (missingBytes > 0 || m.hiddenSizes[queuedFilesInode] > 0) && slices.ContainsFunc(sockets, hasQueuedFiles) {
 		hiddenExtents[queuedFilesInode] = 0
 	}
 	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
-	m.visibleBytes, m.counters = sum.getTotal(), readDiskCounters()
+	m.visibleBytes, m.counters = sum.getTotal(), m.readDiskCounters()
+	usedBytes := sum.getTotal() + hiddenBytes
 	if exemptsOverhead {
-		return sum.getTotal() + hiddenBytes - sum.computeExemptBytes(m.counters.freeBytes)
+		usedBytes -= sum.computeExemptBytes(m.counters.freeBytes)
 	}
-	return sum.getTotal() + hiddenBytes
+	m.usedBytes.Store(usedBytes)
+	return usedBytes
 }
 
 // estimateHiddenFiles divides missingBytes among the newly hidden files, and returns the size of
@@ -123,9 +145,9 @@ func hasQueuedFiles(socket *openFile) bool {
 }
 
 // addUnlinkedFiles adds the files that are open but have no name, and removes them from hiddenExtents. It returns the open sockets.
-func (s *storageSum) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
+func (s *storageSum) addUnlinkedFiles(directory string, processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
 	var root unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, WorkingDirectory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
+	_ = unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
 	for file := range iterateOpenFiles(processes) {
 		status := &file.status
 		switch {

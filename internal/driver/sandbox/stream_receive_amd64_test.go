@@ -39,7 +39,7 @@ threading.Thread(target=send_bytes, daemon=True).start()
 started_at = time.monotonic()
 assert len(left.recv(150, flags | socket.MSG_WAITALL)) < 150
 assert time.monotonic() - started_at > 0.9`, 1<<30, 1<<20)
-			p.SetShare(0.5)
+			p.stopPeriodically()
 			p.requireSuccess()
 		})
 	}

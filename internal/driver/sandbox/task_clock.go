@@ -27,14 +27,14 @@ type taskClock struct {
 	busyTicks, overheadTicks int64
 }
 
-// openTaskClock counts the future children of the calling thread, from their first exec.
-func openTaskClock() (taskClock, error) {
+// openTaskClock counts a process from its next exec, and its future descendants.
+func openTaskClock(processID int) (taskClock, error) {
 	attributes := &unix.PerfEventAttr{
 		Type: unix.PERF_TYPE_SOFTWARE, Config: unix.PERF_COUNT_SW_TASK_CLOCK,
 		// Excluding the kernel makes the call need no privilege, and affects only the samples of this event.
 		Bits: unix.PerfBitDisabled | unix.PerfBitInherit | unix.PerfBitEnableOnExec | unix.PerfBitExcludeKernel,
 	}
-	descriptor, err := unix.PerfEventOpen(attributes, 0, -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
+	descriptor, err := unix.PerfEventOpen(attributes, processID, -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
 	return taskClock{file: os.NewFile(uintptr(descriptor), "task clock")}, os.NewSyscallError("perf_event_open", err)
 }
 

@@ -19,12 +19,17 @@ import (
 const ignoreChildren = "signal.signal(signal.SIGCHLD, signal.SIG_IGN)"
 
 func TestCPUTimeIncludesChildrenThatNobodyReaps(t *testing.T) {
-	clock, err := openTaskClock()
+	clock, err := openTaskClock(0)
 	sandboxtest.SkipIfUnavailable(t, err)
 	clock.file.Close()
 	require.NoError(t, checkUnreapedChildTime(t, ignoreChildren))
 	// In the C library's struct sigaction, the flags follow a handler and a mask of 128 bytes. SA_NOCLDWAIT is 2.
 	require.NoError(t, checkUnreapedChildTime(t, `assert libc.sigaction(signal.SIGCHLD, bytes(136) + b"\2" + bytes(15), None) == 0`))
+}
+
+func TestCgroupMetersChildrenThatNobodyReaps(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkUnreapedChildTime(t, ignoreChildren, useCgroup))
 }
 
 func TestCPUTimeIncludesUnreapedChildrenWithoutATaskClock(t *testing.T) {
@@ -66,7 +71,7 @@ func TestTaskClockDeductsTheRecentOverheadOfTheHost(t *testing.T) {
 }
 
 // checkUnreapedChildTime compares the metered CPU time with that of the children of a program that begins with setup.
-func checkUnreapedChildTime(t *testing.T, setup string) error {
+func checkUnreapedChildTime(t *testing.T, setup string, options ...option) error {
 	p := startProgram(t, `
 import signal
 `+setup+`
@@ -78,7 +83,7 @@ while total < 1e9 or time.monotonic() < started_at + 3:
         os.write(writer, b"%20d" % time.process_time_ns())
         os._exit(0)
     total += int(os.read(reader, 20))
-print(total)`, 1<<30, 1<<20)
+print(total)`, 1<<30, 1<<20, options...)
 	p.requireSuccess()
 	usage, _ := p.GetUsage()
 	if childTime := time.Duration(parseInteger(strings.TrimSpace(p.readOutput()))); usage.CPUTime < childTime*9/10 {

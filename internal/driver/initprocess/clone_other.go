@@ -1,0 +1,9 @@
+//go:build !amd64 && !arm64
+
+package initprocess
+
+import "syscall"
+
+func cloneInit(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
+
+func cloneCommand(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
