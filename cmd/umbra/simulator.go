@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator"
 )
@@ -18,6 +19,7 @@ type simulatorFlags struct {
 	config                                simulator.Config
 	credentialsDirectory, fleetLine       string
 	listenAddress, backplaneListenAddress string
+	linkSocket                            string
 }
 
 func newSimulatorCommand() *cobra.Command {
@@ -40,6 +42,8 @@ func newSimulatorCommand() *cobra.Command {
 	flags.Var(newWattsValue(&options.config.CoreWatts), "core-power", "what one busy core draws")
 	flags.Var(newDurationValue(&options.config.Validity), "validity", "how long a publication holds")
 	flags.StringVar(&options.fleetLine, "fleet", "", "a scenario's fleet line, as `JSON`, in place of the other fleet flags")
+	flags.StringVar(&options.linkSocket, "link-socket", "", "`path` of a Unix socket through which tests' processes use the emulated ground links")
+	cobra.CheckErr(flags.MarkHidden("link-socket"))
 	applyOrbitFlags := addFleetFlags(command, &options.config.Fleet)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.credentialsDirectory == "" || options.config.DataDirectory == "" {
@@ -83,6 +87,14 @@ func runSimulator(command *cobra.Command, options simulatorFlags) error {
 		return newUsageError("--backplane-listen is %s, which agents cannot dial: pass --backplane-advertise", options.backplaneListenAddress)
 	}
 	config.BackplaneAddress = cmp.Or(config.BackplaneAddress, backplaneListener.Addr().String())
+	if options.linkSocket != "" {
+		if config.Fleet.GroundLink == nil {
+			return newUsageError("--link-socket requires a --fleet with ground_link")
+		}
+		if config.LinkListener, err = fault.ListenUnix(options.linkSocket); err != nil {
+			return err
+		}
+	}
 	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	config.Logger.Info("serving", "address", apiListener.Addr().String(), "backplane_address", config.BackplaneAddress, "cell_count", config.Fleet.CountCells())
 	return simulator.Serve(command.Context(), config, node, cluster, apiListener, backplaneListener)

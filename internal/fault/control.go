@@ -32,6 +32,23 @@ func Listen(socketPath string) (*Injector, error) {
 	if socketPath == "" {
 		return nil, nil
 	}
+	socket, err := ListenUnix(socketPath)
+	if err != nil {
+		return nil, fmt.Errorf("listen on fault socket %s: %w", socketPath, err)
+	}
+	injector := NewInjector()
+	injector.listener = socket
+	injector.name, injector.linkSocketPath = filepath.Base(socketPath), filepath.Join(filepath.Dir(socketPath), LinkSocketName)
+	go func() {
+		for conn, err := socket.Accept(); err == nil; conn, err = socket.Accept() {
+			go injector.serveRequest(conn)
+		}
+	}()
+	return injector, nil
+}
+
+// ListenUnix replaces the socket at socketPath with one that only this user may use.
+func ListenUnix(socketPath string) (*net.UnixListener, error) {
 	if info, err := os.Lstat(socketPath); err == nil && info.Mode().Type() == fs.ModeSocket {
 		os.Remove(socketPath)
 	}
@@ -39,20 +56,17 @@ func Listen(socketPath string) (*Injector, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("listen on fault socket %s: %w", socketPath, err)
+		return nil, err
 	}
 	socket.SetUnlinkOnClose(false) // The short path is no longer valid.
 	if err := os.Chmod(socketPath, 0o600); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	injector := NewInjector()
-	injector.listener = socket
-	go func() {
-		for conn, err := socket.Accept(); err == nil; conn, err = socket.Accept() {
-			go injector.serveRequest(conn)
-		}
-	}()
-	return injector, nil
+	return socket, nil
+}
+
+func dialUnix(ctx context.Context, socketPath string) (net.Conn, error) {
+	return withShortPath(socketPath, func(path string) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "unix", path) })
 }
 
 // Close closes the control socket and ends every fault.
@@ -171,9 +185,7 @@ func (b *Breakpoint) Wait() (Move, error) {
 func (b *Breakpoint) Release() { b.conn.Close() }
 
 func (c Controller) sendRequest(ctx context.Context, sent request, answer *Counters) (net.Conn, *json.Decoder, error) {
-	conn, err := withShortPath(c.SocketPath, func(path string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", path)
-	})
+	conn, err := dialUnix(ctx, c.SocketPath)
 	if err != nil {
 		return nil, nil, fmt.Errorf("dial fault socket %s: %w", c.SocketPath, err)
 	}

@@ -48,6 +48,8 @@ type stateVersion struct {
 type Injector struct {
 	current  atomic.Pointer[stateVersion]
 	listener net.Listener
+	// name and linkSocketPath are empty without a control socket.
+	name, linkSocketPath string
 	// bulkWriteCount counts the writes of chunks while State.CorruptTransfers is set.
 	bulkWriteCount atomic.Int64
 

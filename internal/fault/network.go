@@ -24,7 +24,7 @@ func (i *Injector) DialContext(ctx context.Context, network, address string) (ne
 			return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
 		}
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := i.dialThroughLink(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -128,7 +128,7 @@ func (c *checker) checkCells(items []*cellItem) {
 }
 
 // checkLimit checks the metered load and the reservations against the limit's
-// maximum over the last GracePeriod (P2). An outage excuses the reservations
+// maximum over the last GracePeriod (P2). An outage or a gap excuses the reservations
 // only; checkCommittedStates holds them to the last limit that reached the ledger.
 func (c *checker) checkLimit(cell *Cell, source string, limit Curve) {
 	allowed, wholeRun := limit.getTrailingMax(GracePeriod), Interval{0, c.run.End.Time}
@@ -143,7 +143,7 @@ func (c *checker) checkLimit(cell *Cell, source string, limit Curve) {
 			allowed[index].Start -= riseTolerance
 		}
 	}
-	outages, budget := c.run.getOutages(cell.Versions[0].Shard), allowed.SubtractSafety(c.run.Safety)
+	outages, budget := c.run.addGroundGaps(c.run.getOutages(cell.Versions[0].Shard), cell.Name), allowed.SubtractSafety(c.run.Safety)
 	for _, reserved := range []Curve{cell.Reserved, cell.committed} {
 		for excess := range reserved.FindExcesses(budget, wholeRun) {
 			if at := extendPastOutages(outages, excess.Start); at < excess.End {
@@ -214,7 +214,10 @@ func (c *checker) findSpuriousFence(cell *Cell) {
 	lost := findFirst(cell.Versions, func(version *CellVersion) bool {
 		return version.State == CellLost && version.Sequence > 0 && version.Time <= c.run.End.Time
 	})
-	if lost != nil && !c.run.hasFault(cell.Name, Interval{-Never, lost.Received}) {
+	explainsFence := func(fault Fault) bool {
+		return fault.Action != ActionGroundGap && fault.Overlaps(Interval{-Never, lost.Received})
+	}
+	if lost != nil && !slices.ContainsFunc(c.run.faultsByNode[cell.Name], explainsFence) {
 		c.findings.add(RuleSpuriousFence, lost.Time, cell.Name, "the cell was fenced at sequence %d without a fault", lost.Sequence)
 	}
 }

@@ -226,7 +226,7 @@ func (c *checker) checkRun() {
 	}
 	for _, publication := range run.Publications {
 		// The history cannot list an outage that ended before its own start.
-		if publication.Committed > extendPastOutages(allOutages, max(0, publication.Sent)+GracePeriod) {
+		if publication.Committed > extendPastOutages(run.addGroundGaps(allOutages, publication.FirstCell), max(0, publication.Sent)+GracePeriod) {
 			c.findings.add(RuleLatePublication, publication.Sent, "simulator", "a publication for %d cells took %v to commit",
 				publication.CellCount, publication.Committed-publication.Sent)
 		}

@@ -210,11 +210,18 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 			f.limits = append(f.limits, &Limits{[]string{"p1-c0"}, Curve{{0, Load{200_000, 200_000}}, {20*second + 999*time.Microsecond, fullLimit}}})
 			f.meters[2].Load = Load{200_000, 200_000}
 		},
+		"cut in a gap of the ground link": func(f *fixture) {
+			f.cutLimit(30 * second)
+			f.others = append(f.others, Record{Publications: []Publication{{30 * second, f.job[3].Received, 1, "p1-c0"}}})
+			f.addGroundGap(29*second, f.job[3].Received-GracePeriod, "p1-c0")
+		},
 		"cut without a quorum": func(f *fixture) {
 			f.cutLimit(30 * second)
 			f.addKill(29*second, f.job[3].Received-GracePeriod, "server-0", "server-1")
 		},
-		"publication from before the history":  func(f *fixture) { f.others = []Record{{Publications: []Publication{{-7 * second, second, 1}}}} },
+		"publication from before the history": func(f *fixture) {
+			f.others = []Record{{Publications: []Publication{{-7 * second, second, 1, "p1-c0"}}}}
+		},
 		"read concurrent with a commit is old": func(f *fixture) { f.calls[2] = newCall(MethodGet, 10*second, f.job[0]) },
 		"deadline passes without a quorum": func(f *fixture) {
 			f.deferred[1].Position = newPosition(38 * second)
@@ -296,6 +303,7 @@ var violatingHistories = []struct {
 		f.cutLimit(30 * second)
 		f.addKill(29*second, 34*second, "server-0", "server-1")
 	}},
+	{RuleReservedOverLimit, "late after a gap", func(f *fixture) { f.cutLimit(30 * second); f.addGroundGap(29*second, 34*second, "p1-c0") }},
 	{RuleMeteredOverLimit, "heat", func(f *fixture) {
 		f.meters = append(f.meters, Meter{9 * second, "p1-c1", fullLimit, Load{0, 1_900_001}})
 	}},
@@ -304,9 +312,9 @@ var violatingHistories = []struct {
 		f.addKill(0, 60*second, "server-0", "server-1")
 	}},
 	{RuleLatePublication, "slow commit after the history's start", func(f *fixture) {
-		f.others = []Record{{Publications: []Publication{{-7 * second, 5*second + time.Millisecond, 1}}}}
+		f.others = []Record{{Publications: []Publication{{-7 * second, 5*second + time.Millisecond, 1, "p1-c0"}}}}
 	}},
-	{RuleLatePublication, "slow commit", func(f *fixture) { f.others = []Record{{Publications: []Publication{{second, 7 * second, 1}}}} }},
+	{RuleLatePublication, "slow commit", func(f *fixture) { f.others = []Record{{Publications: []Publication{{second, 7 * second, 1, "p1-c0"}}}} }},
 
 	{RuleEpochOrder, "move keeps the epoch", func(f *fixture) { f.getJob(2).Epoch = 1 }},
 	{RuleStaleCommit, "fenced instance checkpoints", func(f *fixture) { f.getJob(3).Checkpoint.Version = Version{1, 3} }},
@@ -373,6 +381,10 @@ var violatingHistories = []struct {
 	{RuleSpuriousFence, "healthy cell", func(f *fixture) {
 		f.cells = append(f.cells, newCellCommit(newPosition(5*second), "p1-c1", CellLost, fullLimit))
 	}},
+	{RuleSpuriousFence, "after a gap", func(f *fixture) {
+		f.cells = append(f.cells, newCellCommit(newPosition(5*second), "p1-c1", CellLost, fullLimit))
+		f.addGroundGap(second, 4*second, "p1-c1")
+	}},
 	{RuleProcessCrash, "panic", func(f *fixture) { f.end.Crashes = []string{"server-0: exit status 2"} }},
 }
 
@@ -384,6 +396,10 @@ func TestCheckFindsViolations(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (f *fixture) addGroundGap(start, end time.Duration, cell string) {
+	f.others = append(f.others, Record{Fault: &Fault{Action: ActionGroundGap, Nodes: []string{cell}, Interval: Interval{start, end}}})
 }
 
 func TestComputeOutagesFollowsRestartRule(t *testing.T) {

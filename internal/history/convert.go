@@ -143,7 +143,11 @@ func (c Converter) ConvertObservation(response *umbrav1.ObserveResponse) Record 
 			return Transfer{c.convertNanos(sample.TimeUnixNanos), sample.SourceCell, sample.TargetCell, sample.ByteCount}
 		}),
 		Publications: convertAll(response.Publications, func(timing *umbrav1.PublicationTiming) Publication {
-			return Publication{c.convertNanos(timing.SendUnixNanos), c.convertNanos(timing.CommitUnixNanos), len(timing.Limits)}
+			publication := Publication{Sent: c.convertNanos(timing.SendUnixNanos), Committed: c.convertNanos(timing.CommitUnixNanos), CellCount: len(timing.Limits)}
+			if len(timing.Limits) > 0 {
+				publication.FirstCell = timing.Limits[0].Cell
+			}
+			return publication
 		}),
 		JobEvents: convertAll(response.JobEvents, c.convertJobEvent),
 	}

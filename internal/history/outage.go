@@ -84,6 +84,17 @@ func (r *Run) getOutages(shard uint32) []Interval {
 	return r.Outages[shard]
 }
 
+// addGroundGaps returns outages with the gaps of the cell's ground link, in which its limits cannot commit either.
+func (r *Run) addGroundGaps(outages []Interval, cell string) []Interval {
+	outages = slices.Clip(outages)
+	for _, fault := range r.faultsByNode[cell] {
+		if fault.Action == ActionGroundGap {
+			outages = append(outages, fault.Interval)
+		}
+	}
+	return outages
+}
+
 // hasFault reports whether a fault affected node at some time during the interval.
 func (r *Run) hasFault(node string, during Interval) bool {
 	return slices.ContainsFunc(r.faultsByNode[node], func(fault Fault) bool { return fault.Overlaps(during) })

@@ -318,6 +318,8 @@ type Publication struct {
 	Sent      time.Duration `json:"sent"`
 	Committed time.Duration `json:"committed"`
 	CellCount int           `json:"cell_count"`
+	// FirstCell identifies the ground link that the publication crossed.
+	FirstCell string `json:"first_cell,omitempty"`
 }
 
 // Kinds of a JobEvent, by their names in the API.
@@ -349,9 +351,12 @@ type JobEvent struct {
 // ActionDegrade is the Fault.Action of a cell that reports that it is failing.
 const ActionDegrade = "degrade"
 
+// ActionGroundGap is the Fault of cells whose platform has no contact with the servers.
+const ActionGroundGap = "ground_gap"
+
 // Fault is an injected fault. It is recorded once it has ended.
 type Fault struct {
-	// Action is the scenario's action, or ActionDegrade.
+	// Action is the scenario's action, ActionDegrade or ActionGroundGap.
 	Action string `json:"action"`
 	// Nodes names the affected servers and cells.
 	Nodes []string `json:"nodes"`

@@ -12,7 +12,7 @@ import (
 )
 
 // Event is one line after the fleet line: *Submit, *Cancel, *Approve, *Limit,
-// *Degrade, *Recover, *Quota, *Fault or *End.
+// *Link, *Degrade, *Recover, *Quota, *Fault or *End.
 type Event interface {
 	// GetTime returns the event's offset from the start of the run.
 	GetTime() time.Duration
@@ -216,6 +216,7 @@ func (*Submit) getType() string  { return "submit" }
 func (*Cancel) getType() string  { return "cancel" }
 func (*Approve) getType() string { return "approve" }
 func (*Limit) getType() string   { return "limit" }
+func (*Link) getType() string    { return "link" }
 func (*Degrade) getType() string { return "degrade" }
 func (*Recover) getType() string { return "recover" }
 func (*Quota) getType() string   { return "quota" }

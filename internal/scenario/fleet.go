@@ -37,6 +37,9 @@ type Fleet struct {
 	CellResetMTBFSeconds    float64 `json:"cell_reset_mtbf_seconds,omitempty"`
 	PlatformLossMTBFSeconds float64 `json:"platform_loss_mtbf_seconds,omitempty"`
 	Orbits                  *Orbits `json:"orbits,omitempty"`
+	// GroundLink and Crosslink are the conditions of each platform's links. A link that is nil is not emulated.
+	GroundLink *LinkConditions `json:"ground_link,omitempty"`
+	Crosslink  *LinkConditions `json:"crosslink,omitempty"`
 }
 
 // Orbits turns on the orbit and thermal models.
@@ -134,6 +137,8 @@ func (f *Fleet) Validate() error {
 		checkRange("approval_threshold_watts", f.ApprovalThresholdWatts, 0, maxWatts),
 		checkRange("cell_reset_mtbf_seconds", f.CellResetMTBFSeconds, 0, maxMTBFSeconds),
 		checkRange("platform_loss_mtbf_seconds", f.PlatformLossMTBFSeconds, 0, maxMTBFSeconds),
+		f.GroundLink.validate("ground_link."),
+		f.Crosslink.validate("crosslink."),
 	)
 	if err != nil {
 		return err

@@ -1,13 +1,18 @@
 package scenario
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Outline is a scenario without its submit events: what a consumer needs to
 // know before it streams them. In particular, a limit event takes effect at its
 // notice time, which is earlier than its position in the file.
 type Outline struct {
+	// Fleet has ideal conditions for a link that only events describe.
 	Fleet  Fleet
 	Limits []*Limit
+	Links  []*Link
 	// Tenants lists each tenant once, in order of first use.
 	Tenants     []string
 	SubmitCount int
@@ -52,6 +57,10 @@ func ReadOutline(path string) (*Outline, error) {
 			addTenant(event.Tenant)
 		case *Limit:
 			outline.Limits = append(outline.Limits, event)
+		case *Link:
+			outline.Links = append(outline.Links, event)
+			field := outline.Fleet.getLinkField(event.Kind)
+			*field = cmp.Or(*field, &LinkConditions{})
 		case *End:
 			outline.EndTime = event.GetTime()
 		}
@@ -67,6 +76,17 @@ func (o *Outline) NewLimitModel() (*LimitModel, error) {
 	}
 	for _, limit := range o.Limits {
 		if err := model.Add(limit); err != nil {
+			return nil, err
+		}
+	}
+	return model, nil
+}
+
+// NewLinkModel returns the link model of the fleet with all the link events added.
+func (o *Outline) NewLinkModel() (*LinkModel, error) {
+	model := NewLinkModel(o.Fleet)
+	for _, event := range o.Links {
+		if err := model.Add(event); err != nil {
 			return nil, err
 		}
 	}

@@ -189,6 +189,7 @@ var eventConstructors = map[string]func() Event{
 	"cancel":  func() Event { return new(Cancel) },
 	"approve": func() Event { return new(Approve) },
 	"limit":   func() Event { return new(Limit) },
+	"link":    func() Event { return new(Link) },
 	"degrade": func() Event { return new(Degrade) },
 	"recover": func() Event { return new(Recover) },
 	"quota":   func() Event { return new(Quota) },
@@ -209,7 +210,7 @@ func parseEvent(line []byte) (Event, error) {
 	}
 	newEvent, ok := eventConstructors[probe.Type]
 	if !ok {
-		return nil, fmt.Errorf("unknown type %q: expected submit, cancel, approve, limit, degrade, recover, quota, fault or end", probe.Type)
+		return nil, fmt.Errorf("unknown type %q: expected submit, cancel, approve, limit, link, degrade, recover, quota, fault or end", probe.Type)
 	}
 	event := newEvent()
 	switch err := decodeStrictly(line, event); {

@@ -92,6 +92,9 @@ func (s *Simulator) inject(ctx context.Context, newRecord func() journalRecord) 
 }
 
 func (s *Simulator) applyRecord(record journalRecord) error {
+	if record.Link != nil {
+		return s.links.Add(record.Link)
+	}
 	if record.Limit == nil {
 		cellIndex, err := s.config.Fleet.ParseCellName(record.Cell)
 		if err == nil {

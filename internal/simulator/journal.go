@@ -26,9 +26,10 @@ type journalHeader struct {
 	StartTime   time.Time `json:"start_time"`
 }
 
-// journalRecord holds a limit change or, without one, a cell's health.
+// journalRecord holds a change of limits or of links or, without one, a cell's health.
 type journalRecord struct {
 	Limit      *scenario.Limit `json:"limit,omitempty"`
+	Link       *scenario.Link  `json:"link,omitempty"`
 	Cell       string          `json:"cell,omitempty"`
 	IsDegraded bool            `json:"degraded,omitempty"`
 }

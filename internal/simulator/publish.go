@@ -7,15 +7,20 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/simulator/link"
 )
 
 const (
 	maxPublicationCells     = 128
 	maxPublicationsInFlight = 64
+	// minPublicationsInFlight is the least share of one platform's publisher.
+	minPublicationsInFlight = 4
 	maxForecastSteps        = 256
 	// publishTimeout lets a publication be resent within 5 s of a quorum's return.
 	// A shorter one abandons slow commits, and the client leaves a silent server by itself.
@@ -34,29 +39,51 @@ type publication struct {
 	changeTimes []time.Time
 }
 
+// publisher sends the telemetry of the cells that share a way to the servers.
+type publisher struct {
+	// route is nil unless that way is an emulated ground link.
+	route       *link.Route
+	cellsQueued wait.Signal
+	// queue holds the cells whose changeTime is set. Simulator.mutex guards it.
+	queue []int
+}
+
+func newPublishers(groundTerminals []terminal) []publisher {
+	publishers := make([]publisher, max(1, len(groundTerminals)))
+	for index := range publishers {
+		publishers[index].cellsQueued = wait.NewSignal()
+		if groundTerminals != nil {
+			publishers[index].route = groundTerminals[index].getRoute()
+		}
+	}
+	return publishers
+}
+
 func (s *Simulator) queuePublication(cellIndex int, changeTime time.Time) {
 	cell := &s.cells[cellIndex]
 	if cell.changeTime.IsZero() {
-		s.publishQueue = append(s.publishQueue, cellIndex)
-		s.cellsQueued.Notify()
+		p := &s.publishers[cellIndex/s.config.Fleet.CellsPerPlatform%len(s.publishers)]
+		p.queue = append(p.queue, cellIndex)
+		p.cellsQueued.Notify()
 	}
 	if cell.changeTime.IsZero() || changeTime.Before(cell.changeTime) {
 		cell.changeTime = changeTime
 	}
 }
 
-func (s *Simulator) runPublisher(ctx context.Context) {
+func (s *Simulator) runPublishers(ctx context.Context) {
 	var group sync.WaitGroup
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
-	for range maxPublicationsInFlight {
+	for index := range max(maxPublicationsInFlight, len(s.publishers)*minPublicationsInFlight) {
+		p := &s.publishers[index%len(s.publishers)]
 		group.Go(func() {
 			for {
 				select {
 				case <-ctx.Done():
 					return
-				case <-s.cellsQueued:
+				case <-p.cellsQueued:
 				}
-				if err := s.publishQueuedCells(ctx); err != nil && ctx.Err() == nil {
+				if err := s.publishQueuedCells(ctx, p); err != nil && ctx.Err() == nil {
 					warnings.Do(func() { s.config.Logger.Warn("retrying a telemetry publication", "error", err) })
 				}
 			}
@@ -65,15 +92,26 @@ func (s *Simulator) runPublisher(ctx context.Context) {
 	group.Wait()
 }
 
-// publishQueuedCells sends the cells at the head of the queue once.
-func (s *Simulator) publishQueuedCells(ctx context.Context) error {
-	publication := s.takePublication()
-	if len(publication.cellIndexes) == 0 {
-		return nil
+// sendPublication makes one attempt. The request first crosses route, unless that is nil.
+func (s *Simulator) sendPublication(ctx context.Context, route *link.Route, request *umbrav1.PublishTelemetryRequest) error {
+	if route != nil {
+		if err := route.Outbound.TransmitOnContact(ctx, proto.Size(request)); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	_, err := s.config.Telemetry.PublishTelemetry(ctx, publication.request)
+	_, err := s.config.Telemetry.PublishTelemetry(ctx, request)
+	return err
+}
+
+// publishQueuedCells sends the cells at the head of the queue once.
+func (s *Simulator) publishQueuedCells(ctx context.Context, p *publisher) error {
+	publication := s.takePublication(p)
+	if len(publication.cellIndexes) == 0 {
+		return nil
+	}
+	err := s.sendPublication(ctx, p.route, publication.request)
 	if err == nil {
 		s.recordCommit(publication, time.Now())
 		return nil
@@ -87,20 +125,20 @@ func (s *Simulator) publishQueuedCells(ctx context.Context) error {
 	return err
 }
 
-func (s *Simulator) takePublication() publication {
+func (s *Simulator) takePublication(p *publisher) publication {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.advance(now)
-	cellCount := min(len(s.publishQueue), maxPublicationCells)
+	cellCount := min(len(p.queue), maxPublicationCells)
 	s.sequence++
 	taken := publication{
 		request:     &umbrav1.PublishTelemetryRequest{Incarnation: s.incarnation, Sequence: s.sequence, ValidUntil: timestamppb.New(now.Add(s.config.Validity))},
-		cellIndexes: s.publishQueue[:cellCount],
+		cellIndexes: p.queue[:cellCount],
 	}
-	s.publishQueue = s.publishQueue[cellCount:]
-	if len(s.publishQueue) > 0 {
-		s.cellsQueued.Notify()
+	p.queue = p.queue[cellCount:]
+	if len(p.queue) > 0 {
+		p.cellsQueued.Notify()
 	}
 	var forecast []scenario.Step
 	for i, cellIndex := range taken.cellIndexes {

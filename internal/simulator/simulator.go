@@ -1,7 +1,7 @@
 // Package simulator stands in for platform hardware. It computes each cell's
 // limits from orbits, heat and injected changes, lets agents sense them,
 // publishes them through the public telemetry API, relays transfers over
-// rate-capped backplanes, and meters draw, heat and bytes.
+// rate-capped backplanes, emulates links, and meters draw, heat and bytes.
 package simulator
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
+	"github.com/kobalt-orbital/umbra/internal/simulator/link"
 )
 
 const (
@@ -47,6 +48,8 @@ type Config struct {
 	// their bytes and heat then go unmetered. Turn it on across machines, where the proxy's one
 	// link would carry the whole fleet's transfers (journal/evacuation.md).
 	HasDirectTransfers bool
+	// LinkListener, if set, accepts the connections that cross a ground link. It requires Fleet.GroundLink.
+	LinkListener *net.UnixListener
 	// AuthorizeCell and AuthorizeOperator return a gRPC status error unless the
 	// caller may act for the cell, or as an operator.
 	AuthorizeCell     func(ctx context.Context, cell string) error
@@ -62,18 +65,20 @@ type Simulator struct {
 	journalMutex sync.Mutex
 	journal      *journal
 	modelChanged wait.Signal
-	cellsQueued  wait.Signal
+	// publishers has one entry for each platform if ground links are emulated, and otherwise one in all.
+	publishers []publisher
+	// These are by platform, and nil for a link that is not emulated.
+	groundTerminals, crosslinkTerminals []terminal
 
 	mutex     sync.Mutex
 	startTime time.Time
 	model     *scenario.LimitModel
+	links     *scenario.LinkModel
 	cells     []cell
 	platforms []platform
 	transfers transferMeter
 	observers map[*observer]struct{}
-	// publishQueue holds the cells whose changeTime is set.
-	publishQueue []int
-	sequence     uint64
+	sequence  uint64
 }
 
 type platform struct {
@@ -114,13 +119,16 @@ func New(config Config) (*Simulator, error) {
 		return nil, err
 	}
 	s := &Simulator{
-		config: config, modelChanged: wait.NewSignal(), cellsQueued: wait.NewSignal(), observers: map[*observer]struct{}{},
+		config: config, modelChanged: wait.NewSignal(), observers: map[*observer]struct{}{},
 		cells: make([]cell, config.Fleet.CountCells()), platforms: make([]platform, config.Fleet.Platforms),
 		transfers: newTransferMeter(),
 	}
 	for cellIndex := range s.cells {
 		s.cells[cellIndex].name = config.Fleet.FormatCellName(cellIndex)
 	}
+	s.groundTerminals = s.newTerminals(scenario.LinkGround, config.Fleet.GroundLink)
+	s.crosslinkTerminals = s.newTerminals(scenario.LinkCrosslink, config.Fleet.Crosslink)
+	s.publishers = newPublishers(s.groundTerminals)
 	journal, header, records, err := openJournal(config.DataDirectory)
 	if err != nil {
 		return nil, err
@@ -150,7 +158,10 @@ func (s *Simulator) Run(ctx context.Context, backplaneListener net.Listener) {
 	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond, int(descriptorLimit.Cur/4))
 	var group sync.WaitGroup
 	group.Go(func() { proxy.Serve(ctx, backplaneListener) })
-	group.Go(func() { s.runPublisher(ctx) })
+	group.Go(func() { s.runPublishers(ctx) })
+	if s.config.LinkListener != nil {
+		group.Go(func() { link.Serve(ctx, s.config.LinkListener, s.findGroundRoute) })
+	}
 	group.Go(func() { s.runPeriodically(ctx, meterInterval, s.meterTransfers) })
 	if s.config.Fleet.Orbits != nil {
 		group.Go(func() { s.runPeriodically(ctx, thermalInterval, s.updateThermalStates) })
@@ -192,7 +203,7 @@ func (s *Simulator) runLimitModel(ctx context.Context) {
 
 // resetModels makes model current, with every cell healthy and due for sampling and publication.
 func (s *Simulator) resetModels(model *scenario.LimitModel, startTime time.Time) {
-	s.model, s.startTime = model, startTime
+	s.model, s.links, s.startTime = model, scenario.NewLinkModel(s.config.Fleet), startTime
 	// Refreshes are staggered, so that they are a steady trickle.
 	elapsed, refreshInterval := time.Since(startTime), s.config.Validity/3
 	for i := range s.platforms {

@@ -399,7 +399,7 @@ func BenchmarkFleetCut(b *testing.B) {
 				b.Fatal(err)
 			}
 			telemetry.pending.Add(platformCount * 16)
-			go simulator.runPublisher(b.Context())
+			go simulator.runPublishers(b.Context())
 			for telemetry.pending.Wait(); b.Loop(); telemetry.pending.Wait() {
 				telemetry.pending.Add(platformCount * 16)
 				if _, err := (controlService{simulator: simulator}).InjectLimit(b.Context(), request); err != nil {

@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LinkKind int32
+
+const (
+	LinkKind_LINK_KIND_UNSPECIFIED LinkKind = 0
+	// Between a platform and the servers.
+	LinkKind_LINK_KIND_GROUND LinkKind = 1
+	// Between a platform and the other platforms.
+	LinkKind_LINK_KIND_CROSSLINK LinkKind = 2
+)
+
+// Enum value maps for LinkKind.
+var (
+	LinkKind_name = map[int32]string{
+		0: "LINK_KIND_UNSPECIFIED",
+		1: "LINK_KIND_GROUND",
+		2: "LINK_KIND_CROSSLINK",
+	}
+	LinkKind_value = map[string]int32{
+		"LINK_KIND_UNSPECIFIED": 0,
+		"LINK_KIND_GROUND":      1,
+		"LINK_KIND_CROSSLINK":   2,
+	}
+)
+
+func (x LinkKind) Enum() *LinkKind {
+	p := new(LinkKind)
+	*p = x
+	return p
+}
+
+func (x LinkKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LinkKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_umbra_v1_simulator_proto_enumTypes[0].Descriptor()
+}
+
+func (LinkKind) Type() protoreflect.EnumType {
+	return &file_umbra_v1_simulator_proto_enumTypes[0]
+}
+
+func (x LinkKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LinkKind.Descriptor instead.
+func (LinkKind) EnumDescriptor() ([]byte, []int) {
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{0}
+}
+
 type InjectLimitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Platform names ("p0") and cell names ("p0-c3").
@@ -272,6 +323,166 @@ func (*InjectHealthResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{3}
 }
 
+// InjectLinkRequest replaces all of a link's conditions. An omitted one is ideal.
+type InjectLinkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  LinkKind               `protobuf:"varint,1,opt,name=link,proto3,enum=umbra.v1.LinkKind" json:"link,omitempty"`
+	// The default is every platform.
+	Platforms []string             `protobuf:"bytes,2,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	RoundTrip *durationpb.Duration `protobuf:"bytes,3,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The cap on each direction, packet headers included.
+	BitsPerSecond float64 `protobuf:"fixed64,4,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
+	// The share of the packets that are lost, up to 0.5.
+	LossFraction float64 `protobuf:"fixed64,5,opt,name=loss_fraction,json=lossFraction,proto3" json:"loss_fraction,omitempty"`
+	// Each gap_period ends with a gap without contact.
+	Gap       *durationpb.Duration `protobuf:"bytes,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	GapPeriod *durationpb.Duration `protobuf:"bytes,7,opt,name=gap_period,json=gapPeriod,proto3" json:"gap_period,omitempty"`
+	// The link carries nothing.
+	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	// The default is now.
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// After this time the earlier conditions apply again. The default is never.
+	Duration      *durationpb.Duration `protobuf:"bytes,10,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InjectLinkRequest) Reset() {
+	*x = InjectLinkRequest{}
+	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InjectLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InjectLinkRequest) ProtoMessage() {}
+
+func (x *InjectLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InjectLinkRequest.ProtoReflect.Descriptor instead.
+func (*InjectLinkRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InjectLinkRequest) GetLink() LinkKind {
+	if x != nil {
+		return x.Link
+	}
+	return LinkKind_LINK_KIND_UNSPECIFIED
+}
+
+func (x *InjectLinkRequest) GetPlatforms() []string {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
+}
+
+func (x *InjectLinkRequest) GetRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return nil
+}
+
+func (x *InjectLinkRequest) GetBitsPerSecond() float64 {
+	if x != nil {
+		return x.BitsPerSecond
+	}
+	return 0
+}
+
+func (x *InjectLinkRequest) GetLossFraction() float64 {
+	if x != nil {
+		return x.LossFraction
+	}
+	return 0
+}
+
+func (x *InjectLinkRequest) GetGap() *durationpb.Duration {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *InjectLinkRequest) GetGapPeriod() *durationpb.Duration {
+	if x != nil {
+		return x.GapPeriod
+	}
+	return nil
+}
+
+func (x *InjectLinkRequest) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+func (x *InjectLinkRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *InjectLinkRequest) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+type InjectLinkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InjectLinkResponse) Reset() {
+	*x = InjectLinkResponse{}
+	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InjectLinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InjectLinkResponse) ProtoMessage() {}
+
+func (x *InjectLinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InjectLinkResponse.ProtoReflect.Descriptor instead.
+func (*InjectLinkResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{5}
+}
+
 type ResetModelsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The default is now.
@@ -282,7 +493,7 @@ type ResetModelsRequest struct {
 
 func (x *ResetModelsRequest) Reset() {
 	*x = ResetModelsRequest{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +505,7 @@ func (x *ResetModelsRequest) String() string {
 func (*ResetModelsRequest) ProtoMessage() {}
 
 func (x *ResetModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +518,7 @@ func (x *ResetModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetModelsRequest.ProtoReflect.Descriptor instead.
 func (*ResetModelsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResetModelsRequest) GetStartTime() *timestamppb.Timestamp {
@@ -325,7 +536,7 @@ type ResetModelsResponse struct {
 
 func (x *ResetModelsResponse) Reset() {
 	*x = ResetModelsResponse{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +548,7 @@ func (x *ResetModelsResponse) String() string {
 func (*ResetModelsResponse) ProtoMessage() {}
 
 func (x *ResetModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +561,7 @@ func (x *ResetModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetModelsResponse.ProtoReflect.Descriptor instead.
 func (*ResetModelsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{7}
 }
 
 // ObserveRequest can thin the stream, for a benchmark that starts more jobs than it can record.
@@ -367,7 +578,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +590,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +603,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ObserveRequest) GetJobEventTenant() string {
@@ -421,7 +632,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +644,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +657,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ObserveResponse) GetSamples() []*MeterSample {
@@ -499,7 +710,7 @@ type MeterSample struct {
 
 func (x *MeterSample) Reset() {
 	*x = MeterSample{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +722,7 @@ func (x *MeterSample) String() string {
 func (*MeterSample) ProtoMessage() {}
 
 func (x *MeterSample) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +735,7 @@ func (x *MeterSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterSample.ProtoReflect.Descriptor instead.
 func (*MeterSample) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MeterSample) GetTimeUnixNanos() int64 {
@@ -597,7 +808,7 @@ type BackplaneSample struct {
 
 func (x *BackplaneSample) Reset() {
 	*x = BackplaneSample{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +820,7 @@ func (x *BackplaneSample) String() string {
 func (*BackplaneSample) ProtoMessage() {}
 
 func (x *BackplaneSample) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +833,7 @@ func (x *BackplaneSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackplaneSample.ProtoReflect.Descriptor instead.
 func (*BackplaneSample) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackplaneSample) GetTimeUnixNanos() int64 {
@@ -666,7 +877,7 @@ type PublicationTiming struct {
 
 func (x *PublicationTiming) Reset() {
 	*x = PublicationTiming{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +889,7 @@ func (x *PublicationTiming) String() string {
 func (*PublicationTiming) ProtoMessage() {}
 
 func (x *PublicationTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +902,7 @@ func (x *PublicationTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationTiming.ProtoReflect.Descriptor instead.
 func (*PublicationTiming) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublicationTiming) GetSendUnixNanos() int64 {
@@ -726,7 +937,7 @@ type PublishedLimit struct {
 
 func (x *PublishedLimit) Reset() {
 	*x = PublishedLimit{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +949,7 @@ func (x *PublishedLimit) String() string {
 func (*PublishedLimit) ProtoMessage() {}
 
 func (x *PublishedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +962,7 @@ func (x *PublishedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishedLimit.ProtoReflect.Descriptor instead.
 func (*PublishedLimit) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PublishedLimit) GetCell() string {
@@ -803,7 +1014,23 @@ const file_umbra_v1_simulator_proto_rawDesc = "" +
 	"\x13InjectHealthRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdegraded\x18\x02 \x01(\bR\bdegraded\"\x16\n" +
-	"\x14InjectHealthResponse\"O\n" +
+	"\x14InjectHealthResponse\"\xcd\x03\n" +
+	"\x11InjectLinkRequest\x12&\n" +
+	"\x04link\x18\x01 \x01(\x0e2\x12.umbra.v1.LinkKindR\x04link\x12\x1c\n" +
+	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x128\n" +
+	"\n" +
+	"round_trip\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12&\n" +
+	"\x0fbits_per_second\x18\x04 \x01(\x01R\rbitsPerSecond\x12#\n" +
+	"\rloss_fraction\x18\x05 \x01(\x01R\flossFraction\x12+\n" +
+	"\x03gap\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03gap\x128\n" +
+	"\n" +
+	"gap_period\x18\a \x01(\v2\x19.google.protobuf.DurationR\tgapPeriod\x12\x12\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x129\n" +
+	"\n" +
+	"start_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
+	"\bduration\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x14\n" +
+	"\x12InjectLinkResponse\"O\n" +
 	"\x12ResetModelsRequest\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x15\n" +
@@ -841,10 +1068,16 @@ const file_umbra_v1_simulator_proto_rawDesc = "" +
 	"\x0ePublishedLimit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
-	"\x15heat_limit_milliwatts\x18\x03 \x01(\x03R\x13heatLimitMilliwatts2\xbb\x02\n" +
+	"\x15heat_limit_milliwatts\x18\x03 \x01(\x03R\x13heatLimitMilliwatts*T\n" +
+	"\bLinkKind\x12\x19\n" +
+	"\x15LINK_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10LINK_KIND_GROUND\x10\x01\x12\x17\n" +
+	"\x13LINK_KIND_CROSSLINK\x10\x022\x84\x03\n" +
 	"\x10SimulatorService\x12J\n" +
 	"\vInjectLimit\x12\x1c.umbra.v1.InjectLimitRequest\x1a\x1d.umbra.v1.InjectLimitResponse\x12M\n" +
-	"\fInjectHealth\x12\x1d.umbra.v1.InjectHealthRequest\x1a\x1e.umbra.v1.InjectHealthResponse\x12J\n" +
+	"\fInjectHealth\x12\x1d.umbra.v1.InjectHealthRequest\x1a\x1e.umbra.v1.InjectHealthResponse\x12G\n" +
+	"\n" +
+	"InjectLink\x12\x1b.umbra.v1.InjectLinkRequest\x1a\x1c.umbra.v1.InjectLinkResponse\x12J\n" +
 	"\vResetModels\x12\x1c.umbra.v1.ResetModelsRequest\x1a\x1d.umbra.v1.ResetModelsResponse\x12@\n" +
 	"\aObserve\x12\x18.umbra.v1.ObserveRequest\x1a\x19.umbra.v1.ObserveResponse0\x01B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
@@ -860,48 +1093,60 @@ func file_umbra_v1_simulator_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_simulator_proto_rawDescData
 }
 
-var file_umbra_v1_simulator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_umbra_v1_simulator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_umbra_v1_simulator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_umbra_v1_simulator_proto_goTypes = []any{
-	(*InjectLimitRequest)(nil),    // 0: umbra.v1.InjectLimitRequest
-	(*InjectLimitResponse)(nil),   // 1: umbra.v1.InjectLimitResponse
-	(*InjectHealthRequest)(nil),   // 2: umbra.v1.InjectHealthRequest
-	(*InjectHealthResponse)(nil),  // 3: umbra.v1.InjectHealthResponse
-	(*ResetModelsRequest)(nil),    // 4: umbra.v1.ResetModelsRequest
-	(*ResetModelsResponse)(nil),   // 5: umbra.v1.ResetModelsResponse
-	(*ObserveRequest)(nil),        // 6: umbra.v1.ObserveRequest
-	(*ObserveResponse)(nil),       // 7: umbra.v1.ObserveResponse
-	(*MeterSample)(nil),           // 8: umbra.v1.MeterSample
-	(*BackplaneSample)(nil),       // 9: umbra.v1.BackplaneSample
-	(*PublicationTiming)(nil),     // 10: umbra.v1.PublicationTiming
-	(*PublishedLimit)(nil),        // 11: umbra.v1.PublishedLimit
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*JobEvent)(nil),              // 14: umbra.v1.JobEvent
+	(LinkKind)(0),                 // 0: umbra.v1.LinkKind
+	(*InjectLimitRequest)(nil),    // 1: umbra.v1.InjectLimitRequest
+	(*InjectLimitResponse)(nil),   // 2: umbra.v1.InjectLimitResponse
+	(*InjectHealthRequest)(nil),   // 3: umbra.v1.InjectHealthRequest
+	(*InjectHealthResponse)(nil),  // 4: umbra.v1.InjectHealthResponse
+	(*InjectLinkRequest)(nil),     // 5: umbra.v1.InjectLinkRequest
+	(*InjectLinkResponse)(nil),    // 6: umbra.v1.InjectLinkResponse
+	(*ResetModelsRequest)(nil),    // 7: umbra.v1.ResetModelsRequest
+	(*ResetModelsResponse)(nil),   // 8: umbra.v1.ResetModelsResponse
+	(*ObserveRequest)(nil),        // 9: umbra.v1.ObserveRequest
+	(*ObserveResponse)(nil),       // 10: umbra.v1.ObserveResponse
+	(*MeterSample)(nil),           // 11: umbra.v1.MeterSample
+	(*BackplaneSample)(nil),       // 12: umbra.v1.BackplaneSample
+	(*PublicationTiming)(nil),     // 13: umbra.v1.PublicationTiming
+	(*PublishedLimit)(nil),        // 14: umbra.v1.PublishedLimit
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*JobEvent)(nil),              // 17: umbra.v1.JobEvent
 }
 var file_umbra_v1_simulator_proto_depIdxs = []int32{
-	12, // 0: umbra.v1.InjectLimitRequest.ramp:type_name -> google.protobuf.Duration
-	12, // 1: umbra.v1.InjectLimitRequest.notice:type_name -> google.protobuf.Duration
-	13, // 2: umbra.v1.InjectLimitRequest.start_time:type_name -> google.protobuf.Timestamp
-	13, // 3: umbra.v1.InjectLimitResponse.start_time:type_name -> google.protobuf.Timestamp
-	13, // 4: umbra.v1.ResetModelsRequest.start_time:type_name -> google.protobuf.Timestamp
-	8,  // 5: umbra.v1.ObserveResponse.samples:type_name -> umbra.v1.MeterSample
-	9,  // 6: umbra.v1.ObserveResponse.transfers:type_name -> umbra.v1.BackplaneSample
-	10, // 7: umbra.v1.ObserveResponse.publications:type_name -> umbra.v1.PublicationTiming
-	14, // 8: umbra.v1.ObserveResponse.job_events:type_name -> umbra.v1.JobEvent
-	11, // 9: umbra.v1.PublicationTiming.limits:type_name -> umbra.v1.PublishedLimit
-	0,  // 10: umbra.v1.SimulatorService.InjectLimit:input_type -> umbra.v1.InjectLimitRequest
-	2,  // 11: umbra.v1.SimulatorService.InjectHealth:input_type -> umbra.v1.InjectHealthRequest
-	4,  // 12: umbra.v1.SimulatorService.ResetModels:input_type -> umbra.v1.ResetModelsRequest
-	6,  // 13: umbra.v1.SimulatorService.Observe:input_type -> umbra.v1.ObserveRequest
-	1,  // 14: umbra.v1.SimulatorService.InjectLimit:output_type -> umbra.v1.InjectLimitResponse
-	3,  // 15: umbra.v1.SimulatorService.InjectHealth:output_type -> umbra.v1.InjectHealthResponse
-	5,  // 16: umbra.v1.SimulatorService.ResetModels:output_type -> umbra.v1.ResetModelsResponse
-	7,  // 17: umbra.v1.SimulatorService.Observe:output_type -> umbra.v1.ObserveResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 0: umbra.v1.InjectLimitRequest.ramp:type_name -> google.protobuf.Duration
+	15, // 1: umbra.v1.InjectLimitRequest.notice:type_name -> google.protobuf.Duration
+	16, // 2: umbra.v1.InjectLimitRequest.start_time:type_name -> google.protobuf.Timestamp
+	16, // 3: umbra.v1.InjectLimitResponse.start_time:type_name -> google.protobuf.Timestamp
+	0,  // 4: umbra.v1.InjectLinkRequest.link:type_name -> umbra.v1.LinkKind
+	15, // 5: umbra.v1.InjectLinkRequest.round_trip:type_name -> google.protobuf.Duration
+	15, // 6: umbra.v1.InjectLinkRequest.gap:type_name -> google.protobuf.Duration
+	15, // 7: umbra.v1.InjectLinkRequest.gap_period:type_name -> google.protobuf.Duration
+	16, // 8: umbra.v1.InjectLinkRequest.start_time:type_name -> google.protobuf.Timestamp
+	15, // 9: umbra.v1.InjectLinkRequest.duration:type_name -> google.protobuf.Duration
+	16, // 10: umbra.v1.ResetModelsRequest.start_time:type_name -> google.protobuf.Timestamp
+	11, // 11: umbra.v1.ObserveResponse.samples:type_name -> umbra.v1.MeterSample
+	12, // 12: umbra.v1.ObserveResponse.transfers:type_name -> umbra.v1.BackplaneSample
+	13, // 13: umbra.v1.ObserveResponse.publications:type_name -> umbra.v1.PublicationTiming
+	17, // 14: umbra.v1.ObserveResponse.job_events:type_name -> umbra.v1.JobEvent
+	14, // 15: umbra.v1.PublicationTiming.limits:type_name -> umbra.v1.PublishedLimit
+	1,  // 16: umbra.v1.SimulatorService.InjectLimit:input_type -> umbra.v1.InjectLimitRequest
+	3,  // 17: umbra.v1.SimulatorService.InjectHealth:input_type -> umbra.v1.InjectHealthRequest
+	5,  // 18: umbra.v1.SimulatorService.InjectLink:input_type -> umbra.v1.InjectLinkRequest
+	7,  // 19: umbra.v1.SimulatorService.ResetModels:input_type -> umbra.v1.ResetModelsRequest
+	9,  // 20: umbra.v1.SimulatorService.Observe:input_type -> umbra.v1.ObserveRequest
+	2,  // 21: umbra.v1.SimulatorService.InjectLimit:output_type -> umbra.v1.InjectLimitResponse
+	4,  // 22: umbra.v1.SimulatorService.InjectHealth:output_type -> umbra.v1.InjectHealthResponse
+	6,  // 23: umbra.v1.SimulatorService.InjectLink:output_type -> umbra.v1.InjectLinkResponse
+	8,  // 24: umbra.v1.SimulatorService.ResetModels:output_type -> umbra.v1.ResetModelsResponse
+	10, // 25: umbra.v1.SimulatorService.Observe:output_type -> umbra.v1.ObserveResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_simulator_proto_init() }
@@ -916,13 +1161,14 @@ func file_umbra_v1_simulator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_simulator_proto_rawDesc), len(file_umbra_v1_simulator_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_umbra_v1_simulator_proto_goTypes,
 		DependencyIndexes: file_umbra_v1_simulator_proto_depIdxs,
+		EnumInfos:         file_umbra_v1_simulator_proto_enumTypes,
 		MessageInfos:      file_umbra_v1_simulator_proto_msgTypes,
 	}.Build()
 	File_umbra_v1_simulator_proto = out.File

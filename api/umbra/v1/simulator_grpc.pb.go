@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	SimulatorService_InjectLimit_FullMethodName  = "/umbra.v1.SimulatorService/InjectLimit"
 	SimulatorService_InjectHealth_FullMethodName = "/umbra.v1.SimulatorService/InjectHealth"
+	SimulatorService_InjectLink_FullMethodName   = "/umbra.v1.SimulatorService/InjectLink"
 	SimulatorService_ResetModels_FullMethodName  = "/umbra.v1.SimulatorService/ResetModels"
 	SimulatorService_Observe_FullMethodName      = "/umbra.v1.SimulatorService/Observe"
 )
@@ -36,6 +37,9 @@ type SimulatorServiceClient interface {
 	InjectLimit(ctx context.Context, in *InjectLimitRequest, opts ...grpc.CallOption) (*InjectLimitResponse, error)
 	// InjectHealth makes a cell report that it is failing, or healthy again.
 	InjectHealth(ctx context.Context, in *InjectHealthRequest, opts ...grpc.CallOption) (*InjectHealthResponse, error)
+	// InjectLink changes the conditions of the platforms' ground links or
+	// crosslinks. The simulator's fleet line must describe that kind of link.
+	InjectLink(ctx context.Context, in *InjectLinkRequest, opts ...grpc.CallOption) (*InjectLinkResponse, error)
 	// ResetModels discards the injected changes and sets the time at which the
 	// orbits are at their start time. A scenario run begins with it.
 	ResetModels(ctx context.Context, in *ResetModelsRequest, opts ...grpc.CallOption) (*ResetModelsResponse, error)
@@ -67,6 +71,16 @@ func (c *simulatorServiceClient) InjectHealth(ctx context.Context, in *InjectHea
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InjectHealthResponse)
 	err := c.cc.Invoke(ctx, SimulatorService_InjectHealth_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *simulatorServiceClient) InjectLink(ctx context.Context, in *InjectLinkRequest, opts ...grpc.CallOption) (*InjectLinkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InjectLinkResponse)
+	err := c.cc.Invoke(ctx, SimulatorService_InjectLink_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +127,9 @@ type SimulatorServiceServer interface {
 	InjectLimit(context.Context, *InjectLimitRequest) (*InjectLimitResponse, error)
 	// InjectHealth makes a cell report that it is failing, or healthy again.
 	InjectHealth(context.Context, *InjectHealthRequest) (*InjectHealthResponse, error)
+	// InjectLink changes the conditions of the platforms' ground links or
+	// crosslinks. The simulator's fleet line must describe that kind of link.
+	InjectLink(context.Context, *InjectLinkRequest) (*InjectLinkResponse, error)
 	// ResetModels discards the injected changes and sets the time at which the
 	// orbits are at their start time. A scenario run begins with it.
 	ResetModels(context.Context, *ResetModelsRequest) (*ResetModelsResponse, error)
@@ -135,6 +152,9 @@ func (UnimplementedSimulatorServiceServer) InjectLimit(context.Context, *InjectL
 }
 func (UnimplementedSimulatorServiceServer) InjectHealth(context.Context, *InjectHealthRequest) (*InjectHealthResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InjectHealth not implemented")
+}
+func (UnimplementedSimulatorServiceServer) InjectLink(context.Context, *InjectLinkRequest) (*InjectLinkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InjectLink not implemented")
 }
 func (UnimplementedSimulatorServiceServer) ResetModels(context.Context, *ResetModelsRequest) (*ResetModelsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResetModels not implemented")
@@ -199,6 +219,24 @@ func _SimulatorService_InjectHealth_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SimulatorService_InjectLink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InjectLinkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SimulatorServiceServer).InjectLink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SimulatorService_InjectLink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SimulatorServiceServer).InjectLink(ctx, req.(*InjectLinkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _SimulatorService_ResetModels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResetModelsRequest)
 	if err := dec(in); err != nil {
@@ -242,6 +280,10 @@ var SimulatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InjectHealth",
 			Handler:    _SimulatorService_InjectHealth_Handler,
+		},
+		{
+			MethodName: "InjectLink",
+			Handler:    _SimulatorService_InjectLink_Handler,
 		},
 		{
 			MethodName: "ResetModels",

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -217,7 +218,10 @@ func (l *layout) addProcesses(config *client.Config, options Options) error {
 		addProcess(client.Process{Name: cells[0], Role: RoleAgent, Cells: cells}, flags...)
 	}
 	config.SimulatorEndpoint = "https://" + simulatorAddress
-	addProcess(client.Process{Name: simulatorName, Role: RoleSimulator, Endpoint: config.SimulatorEndpoint},
-		"--listen", simulatorAddress, "--backplane-listen", l.getAddress(l.Shape.ServerCount+1), "--fleet", fleetJSON)
+	flags := []string{"--listen", simulatorAddress, "--backplane-listen", l.getAddress(l.Shape.ServerCount + 1), "--fleet", fleetJSON}
+	if l.Shape.Fleet.GroundLink != nil {
+		flags = append(flags, "--link-socket", l.joinPath(socketDirectoryName, fault.LinkSocketName))
+	}
+	addProcess(client.Process{Name: simulatorName, Role: RoleSimulator, Endpoint: config.SimulatorEndpoint}, flags...)
 	return nil
 }

@@ -59,7 +59,8 @@ func (s Shape) groupCells() [][]string {
 	}
 	var groups [][]string
 	for cellIndex := range s.Fleet.CountCells() {
-		if cellIndex == 0 || isBoundary[cellIndex] || len(groups[len(groups)-1]) == s.CellsPerProcess {
+		beginsGroundLink := s.Fleet.GroundLink != nil && cellIndex%s.Fleet.CellsPerPlatform == 0
+		if cellIndex == 0 || beginsGroundLink || isBoundary[cellIndex] || len(groups[len(groups)-1]) == s.CellsPerProcess {
 			groups = append(groups, nil)
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], s.Fleet.FormatCellName(cellIndex))

@@ -270,6 +270,8 @@ func (r *run) playEvent(event scenario.Event) error {
 		r.setDegraded(r.cellsByName[event.Cell], false)
 	case *scenario.Fault:
 		r.injectFault(event)
+	case *scenario.Link:
+		r.statistics.ignoredFaultCount++
 	case *scenario.End:
 		r.statistics.LostWork = r.statistics.losses.summarize(r.network.computeBackplaneUse())
 		for _, task := range r.state.Tasks() {

@@ -220,6 +220,7 @@ func (r *run) play(ctx context.Context) error {
 	r.printNote("reading the final state")
 	r.RecordFinalState(ctx)
 	r.AddError(r.recordExternalFaults())
+	r.AddError(r.recordGaps())
 	if r.OnEnd != nil {
 		r.OnEnd(ctx, r.Operator)
 	}

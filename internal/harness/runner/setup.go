@@ -202,12 +202,15 @@ const settleTime = 500 * time.Millisecond
 // limit event, which it keeps from the scheduler until the event's notice. If
 // that takes so long that the start is near, it begins again with a later one.
 func (r *run) scheduleLimits(ctx context.Context, limits []*scenario.Limit) (time.Time, error) {
-	for delay := 2*settleTime + time.Duration(len(limits))*3*time.Millisecond; ; delay *= 2 {
+	for delay := 2*settleTime + time.Duration(len(limits)+len(r.outline.Links))*3*time.Millisecond; ; delay *= 2 {
 		// Ledger times are whole milliseconds. Add keeps the monotonic reading, which Truncate would drop.
 		startTime := time.Now().Add(delay)
 		startTime = startTime.Add(-time.Duration(startTime.Nanosecond()) % time.Millisecond)
 		if _, err := r.simulator.ResetModels(ctx, &umbrav1.ResetModelsRequest{StartTime: timestamppb.New(startTime)}); err != nil {
 			return time.Time{}, fmt.Errorf("reset the simulator: %w", err)
+		}
+		if err := r.scheduleLinks(ctx, startTime); err != nil {
+			return time.Time{}, err
 		}
 		for _, limit := range limits {
 			if _, err := r.simulator.InjectLimit(ctx, &umbrav1.InjectLimitRequest{

@@ -240,7 +240,8 @@ func (a *agent) stageOutput(state *jobState) *umbrav1.Output {
 // findReachableAgent returns the named cell's agent if it can exchange data with this one.
 func (a *agent) findReachableAgent(name string) *agent {
 	peer, network := a.fleet.findCell(name).agent, a.fleet.network
-	if !a.IsAlive() || !peer.IsAlive() || peer.IsPaused() || network.IsBlocked(a.cell.name, name) || network.IsBlocked(name, a.cell.name) {
+	if !a.IsAlive() || !peer.IsAlive() || peer.IsPaused() || network.IsBlocked(a.cell.name, name) || network.IsBlocked(name, a.cell.name) ||
+		network.IsInGap(a.cell.name, name) {
 		return nil
 	}
 	return peer
@@ -277,7 +278,8 @@ func (a *agent) replicate(operation *core.Operation) {
 	linkDuration := a.cell.sendBytes(result.BytesSent)
 	var chainDuration time.Duration
 	for _, name := range operation.Cells {
-		duration := linkDuration + a.fleet.DrawDuration(0, a.fleet.operationLatency)
+		crosslinkDuration, _ := a.fleet.network.CrossLinks(a.cell.name, name, result.BytesSent)
+		duration := max(linkDuration, crosslinkDuration) + a.fleet.DrawDuration(0, a.fleet.operationLatency)
 		chainDuration = max(chainDuration, duration)
 		if peer := a.findReachableAgent(name); peer != nil {
 			peer.Run(func() { peer.receivePush(a, operation.ID, *version, duration, result) })

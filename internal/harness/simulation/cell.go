@@ -30,6 +30,7 @@ type cell struct {
 	platform string
 	disk     *cellDisk
 	agent    *agent
+	links    *platformLinks
 
 	// limitPercent is the true limit, as a share of the rated one.
 	limitPercent   int64

@@ -69,6 +69,7 @@ func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
 			w.addCell(shard, fmt.Sprint("p", 10*int(shard.id)+index/cellsPerPlatform), index%cellsPerPlatform)
 		}
 	}
+	w.connectPlatforms()
 	w.addView(0, w.drawHomes(), nil)
 	return w
 }

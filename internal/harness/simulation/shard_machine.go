@@ -183,7 +183,7 @@ func (s *sessionSink) Send(response *agentpb.SessionResponse) {
 	if w := s.machine.fleet; w.DrawPercent(10) {
 		s.busyUntil = w.Now() + w.DrawDuration(0, 300*time.Millisecond)
 	}
-	s.stream.Send(func() { s.deliver(response) })
+	s.stream.SendBytes(response.SizeVT(), func() { s.deliver(response) })
 }
 
 func (s *sessionSink) Close() {

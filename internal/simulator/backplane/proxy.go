@@ -20,6 +20,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/simulator/link"
 )
 
 const (
@@ -48,6 +49,8 @@ type Fleet interface {
 	ResolveCell(name string) (Endpoint, error)
 	// AcceptBytes meters as many of byteCount bytes as the target's flow control accepts now, and returns their count.
 	AcceptBytes(sourceCellIndex, targetCellIndex, byteCount int) int
+	// FindCrosslink returns the emulated route between two platforms, or nil.
+	FindCrosslink(sourcePlatformIndex, targetPlatformIndex int) *link.Route
 }
 
 // Proxy relays connections between cells. A byte counts once against the rate
@@ -151,12 +154,26 @@ func (p *Proxy) connectTarget(ctx context.Context, client net.Conn) (source, tar
 	if target.Address == "" {
 		return source, target, nil, fmt.Errorf("cell %s has no agent with a transfer address", words[2])
 	}
+	if route := p.fleet.FindCrosslink(source.PlatformIndex, target.PlatformIndex); route != nil {
+		if err := route.Connect(ctx); err != nil {
+			return source, target, nil, err
+		}
+	}
 	server, err = new(net.Dialer).DialContext(ctx, "tcp", target.Address)
 	return source, target, server, err
 }
 
 // copyBytes forwards one direction until an error, which is io.EOF at its end.
-func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCPConn, source, target Endpoint) error {
+func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCPConn, source, target Endpoint) (err error) {
+	deliver := func(data []byte) error { return p.deliverSlice(ctx, writer, source, target, data) }
+	if route := p.fleet.FindCrosslink(source.PlatformIndex, target.PlatformIndex); route != nil {
+		stream := route.Outbound.OpenStream(ctx, deliver)
+		defer func() { err = cmp.Or(stream.Close(), err) }()
+		deliver = func(data []byte) error {
+			_, err := stream.Write(data)
+			return err
+		}
+	}
 	socket, err := reader.SyscallConn()
 	for err == nil {
 		var buffer *[]byte
@@ -167,7 +184,7 @@ func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCP
 		r.recordActivity()
 		err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount)
 		if err == nil {
-			err = p.deliverSlice(ctx, writer, source, target, (*buffer)[:byteCount])
+			err = deliver((*buffer)[:byteCount])
 		}
 		p.buffers.Put(buffer)
 	}

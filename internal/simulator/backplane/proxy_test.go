@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/simulator/link"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -41,6 +42,8 @@ func (f *testFleet) ResolveCell(name string) (Endpoint, error) {
 	}
 	return endpoint, nil
 }
+
+func (*testFleet) FindCrosslink(_, _ int) *link.Route { return nil }
 
 func (f *testFleet) AcceptBytes(source, target, byteCount int) int {
 	if limit := f.maxAcceptedBytes.Load(); limit > 0 {

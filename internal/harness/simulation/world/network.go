@@ -17,13 +17,15 @@ type Network struct {
 	// Latency is the least one-way delay. Each packet takes up to a quarter more.
 	Latency    time.Duration
 	Conditions Conditions
+	// FindHops returns the links between two hosts, in order.
+	FindHops func(from, to string) []Hop
 	// blocks counts the faults that cut each direction.
 	blocks map[[2]string]int
 }
 
 // NewNetwork returns a network without faults.
 func NewNetwork(world *World, latency time.Duration) *Network {
-	return &Network{world: world, Latency: latency, blocks: map[[2]string]int{}}
+	return &Network{world: world, Latency: latency, blocks: map[[2]string]int{}, FindHops: func(_, _ string) []Hop { return nil }}
 }
 
 // Block drops what from sends to to, until the returned function is called.
@@ -56,9 +58,13 @@ func (n *Network) SendPacket(from, to string, deliver func()) {
 	if n.IsBlocked(from, to) || n.world.DrawPercent(n.Conditions.LossPercent) {
 		return
 	}
-	n.world.Schedule(n.drawDelay(), deliver)
+	linkDelay, isLost := n.CrossLinks(from, to, packetBytes)
+	if isLost {
+		return
+	}
+	n.world.Schedule(linkDelay+n.drawDelay(), deliver)
 	if n.world.DrawPercent(n.Conditions.DuplicatePercent) {
-		n.world.Schedule(n.drawDelay()+n.world.DrawDuration(0, n.Conditions.MaxDelay), deliver)
+		n.world.Schedule(linkDelay+n.drawDelay()+n.world.DrawDuration(0, n.Conditions.MaxDelay), deliver)
 	}
 }
 
@@ -79,15 +85,19 @@ func (n *Network) Connect(client, server string) (upstream, downstream *Stream) 
 }
 
 // Send calls deliver at most once, after everything sent before.
-func (s *Stream) Send(deliver func()) {
+func (s *Stream) Send(deliver func()) { s.SendBytes(0, deliver) }
+
+// SendBytes is Send for a message of byteCount bytes.
+func (s *Stream) SendBytes(byteCount int, deliver func()) {
 	const retransmissionTimeout = 200 * time.Millisecond
 	network, world := s.network, s.network.world
 	*s.isBroken = *s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from)
 	if *s.isBroken {
 		return
 	}
-	delay := network.drawDelay()
-	if world.DrawPercent(network.Conditions.LossPercent) {
+	delay, isLost := network.CrossLinks(s.from, s.to, int64(packetBytes+byteCount))
+	delay += network.drawDelay()
+	if world.DrawPercent(network.Conditions.LossPercent) || isLost {
 		delay += retransmissionTimeout
 	}
 	s.lastDeliveryAt = max(s.lastDeliveryAt, world.now+delay)

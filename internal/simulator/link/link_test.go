@@ -1,0 +1,62 @@
+package link
+
+import (
+	"bytes"
+	"crypto/rand"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+func newPath(conditions scenario.LinkConditions, gap time.Duration) Path {
+	gapEnd := time.Now().Add(gap)
+	return Path{{GetState: func() scenario.LinkState {
+		return scenario.LinkState{LinkConditions: conditions, IsDown: time.Now().Before(gapEnd)}
+	}}}
+}
+
+func TestConnectionsShareTheRateAndEachPaysTheDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, startTime := newPath(scenario.LinkConditions{RoundTripSeconds: 0.7, BitsPerSecond: 120_000}, 0), time.Now()
+		var senders sync.WaitGroup
+		for range 4 {
+			senders.Go(func() { require.NoError(t, path.Transmit(t.Context(), 10*maxPayloadBytes)) })
+		}
+		senders.Wait()
+		if elapsed, expected := time.Since(startTime), 4350*time.Millisecond; elapsed != expected {
+			t.Errorf("40 packets took %v, expected %v", elapsed, expected)
+		}
+	})
+}
+
+func TestGapDelaysAStreamUntilItsNextRetransmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, startTime := newPath(scenario.LinkConditions{RoundTripSeconds: 0.8}, 5*time.Second), time.Now()
+		require.NoError(t, path.Transmit(t.Context(), 1))
+		if elapsed, expected := time.Since(startTime), (1000+2000+4000+400)*time.Millisecond; elapsed != expected {
+			t.Errorf("a byte took %v, expected %v", elapsed, expected)
+		}
+	})
+}
+
+func TestLossDelaysBytesButKeepsThemInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sent, startTime := make([]byte, 1<<20), time.Now()
+		rand.Read(sent)
+		var received []byte
+		stream := newPath(scenario.LinkConditions{LossFraction: 0.2}, 0).OpenStream(t.Context(), func(data []byte) error {
+			received = append(received, data...)
+			return nil
+		})
+		_, err := stream.Write(sent)
+		require.NoError(t, err)
+		require.NoError(t, stream.Close())
+		if elapsed := time.Since(startTime); !bytes.Equal(received, sent) || elapsed < minRetransmissionTimeout {
+			t.Errorf("received %d bytes in %v, expected the %d sent after a retransmission", len(received), elapsed, len(sent))
+		}
+	})
+}
