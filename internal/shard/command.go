@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
@@ -14,8 +13,6 @@ const (
 	// maxQueueTime is how long a tenant's command may wait, in milliseconds.
 	// After that its client is better served by an overload refusal.
 	maxQueueTime = 1000
-	// maxCutLead is how long reports and the planner's own work may wait for control commands, in milliseconds.
-	maxCutLead = 300
 	// firstTickDelay lets a new leader answer the calls that waited for the election
 	// before it starts the planner's own work, which has accumulated on a follower.
 	firstTickDelay = 20
@@ -48,7 +45,7 @@ func (c *Core) enqueueCall(call *call) {
 	call.arrivalTime = c.getTime()
 	prefetch.Slice(call.commands)
 	for index := range call.commands {
-		if queued := &call.commands[index]; c.queues[queued.class].push(queued) {
+		if c.enqueueCommand(&call.commands[index]) {
 			call.remaining++
 		} else {
 			call.results[index] = c.refuseOverload("its queue is full")
@@ -59,6 +56,14 @@ func (c *Core) enqueueCall(call *call) {
 	} else if call.lookup != nil {
 		c.finished.retainFor(call)
 	}
+}
+
+// enqueueCommand returns false if the command's queue is full.
+func (c *Core) enqueueCommand(queued *queuedCommand) bool {
+	if queued.class == classControl && len(queued.command.GetPublish().GetPublications()) > 0 {
+		return c.enqueuePublications(queued)
+	}
+	return c.queues[queued.class].push(queued)
 }
 
 func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
@@ -77,6 +82,7 @@ func (c *Core) hasCapacity(class commandClass) bool {
 }
 
 func (c *Core) runQueues() error {
+	c.runPublications()
 	for class := range classCount {
 		if class == classReport {
 			if c.isCutInProgress() {
@@ -89,18 +95,6 @@ func (c *Core) runQueues() error {
 		}
 	}
 	return nil
-}
-
-// isCutInProgress reports whether control commands have outlasted their turn, for at most maxCutLead so far.
-// A cut of many cells so commits before the progress reports and the re-placement that it causes.
-func (c *Core) isCutInProgress() bool {
-	if c.queues[classControl].length == 0 {
-		c.cutStartTime = 0
-		return false
-	}
-	now := c.getTime()
-	c.cutStartTime = cmp.Or(c.cutStartTime, now)
-	return now < c.cutStartTime+maxCutLead
 }
 
 // tickPlanner leaves out every other tick while a few tenants' commands wait, so that those wait for one tick and not for two.

@@ -91,17 +91,19 @@ type Core struct {
 	durableIndex      uint64
 	leadership        Leadership
 
-	queues    [classCount]commandQueue
-	finished  finishedTasks
-	pipeline  pipeline
-	reads     readQueue
-	publisher *publisher
+	queues       [classCount]commandQueue
+	publications publicationQueue
+	finished     finishedTasks
+	pipeline     pipeline
+	reads        readQueue
+	publisher    *publisher
 	// cellSessions holds the session in which each cell last registered.
 	cellSessions map[string]*Session
 
 	lastMaintenanceTime int64
-	// cutStartTime is since when control commands have been left after their turn, or 0.
-	cutStartTime int64
+	// cutStartTime is since when due publications have been left after their turn, or 0.
+	cutStartTime       int64
+	publicationTurnEnd time.Time
 	// firstTickTime is firstTickDelay after the replica became the leader.
 	firstTickTime int64
 	// hasJustTicked is set if the last Step ran a tick of the planner.
@@ -114,6 +116,7 @@ type Core struct {
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
 	c := &Core{store: records, logger: logger}
 	c.cellSessions = map[string]*Session{}
+	c.publications = newPublicationQueue()
 	for class := range c.queues {
 		c.queues[class].capacity = limitsByClass[class].capacity
 	}
@@ -137,6 +140,7 @@ func (c *Core) Stats() Stats {
 	stats.UnwrittenTransactions = c.countUnwritten()
 	stats.LiveTasks, stats.Cells = c.state.TaskCount(), c.state.CellCount()
 	stats.AgentSessions = int(c.publisher.sessionCount.Load())
+	stats.QueuedCommands = c.publications.commandCount
 	for class := range c.queues {
 		stats.QueuedCommands += c.queues[class].length
 	}
@@ -188,6 +192,9 @@ func (c *Core) NextWakeTime() int64 {
 	wakeTime := c.lastMaintenanceTime + maintenanceInterval
 	if !c.isLeader() {
 		return wakeTime
+	}
+	if c.canRunPublications() {
+		return 0
 	}
 	for class := range classCount {
 		if c.queues[class].length > 0 && c.hasCapacity(class) {
@@ -259,6 +266,7 @@ func (c *Core) stepDown() {
 	c.addPublisherJob(0, (*publisher).closeSessions)
 	c.state.SetFollower(true)
 	c.revertUncommitted()
+	c.failPublications()
 	for class := range c.queues {
 		for c.queues[class].length > 0 {
 			c.queues[class].pop().call.finish(ErrNotLeader)

@@ -175,25 +175,6 @@ func TestCallsWithSeveralTenantsRunInOrderWhileCongested(t *testing.T) {
 	}
 }
 
-func TestReportsWaitForACutForABoundedTime(t *testing.T) {
-	f, _ := newLeader(t, 1)
-	cut := make([]*ledgerpb.Command, 4*maxTurnCommands)
-	for index := range cut {
-		cut[index] = &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{}}}
-	}
-	f.enqueue(nil, cut...)
-	f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: "p0-c0"}}})
-	if length := f.queues[classReport].length; length != 1 {
-		t.Errorf("queued reports during the cut = %d, expected 1", length)
-	}
-
-	f.log.now += maxCutLead
-	f.step()
-	if reportCount, controlCount := f.queues[classReport].length, f.queues[classControl].length; reportCount != 0 || controlCount == 0 {
-		t.Errorf("%d reports and %d control commands are queued after maxCutLead, expected only the latter", reportCount, controlCount)
-	}
-}
-
 func TestSmallBatchWaitsOnlyBehindEntriesInFlight(t *testing.T) {
 	for name, release := range map[string]func(*fixture){
 		"a commit":  (*fixture).commitProposal,

@@ -9,12 +9,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// commandClass is a command's precedence. Each Step serves the classes in this
-// order, each for a time slice, so no class starves another.
+// commandClass is a command's precedence. Each Step serves the limit publications and then the classes
+// in this order, each for a time slice, so no class starves another.
 type commandClass int
 
 const (
-	// classControl is limits, and the operators' commands.
+	// classControl is the operators' commands. Publications have a queue of their own, and share its bound.
 	classControl commandClass = iota
 	// classReport is handoffs, checkpoints and exits. The planner's ticks precede it and share its bound.
 	classReport
