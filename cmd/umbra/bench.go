@@ -90,6 +90,10 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.Var(newDurationValue(&options.MeanDuration), "job-duration", "mean duration of a job; --load may lengthen it")
 	flags.Var(newFractionValue(&options.CheckpointShare), "checkpointed", "share of the jobs that commit one checkpoint")
 	flags.IntVar(&options.WaitingCount, "waiting", 0, "first submit this many tasks that start hours later")
+	flags.BoolVar(&options.HasLongJobs, "long-jobs", false, "use jobs of hours and orbits, and first fill every cell with about 60 jobs and a backlog")
+	for _, flag := range []string{"load", "job-power", "job-duration"} {
+		command.MarkFlagsMutuallyExclusive("long-jobs", flag)
+	}
 	flags.Float64Var(&options.CheckedRate, "checked-rate", 400, "requests a second that go through the promise checker")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the arrivals and the specs; request IDs are always fresh")
 }

@@ -12,7 +12,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
 		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
 		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
-		newOverloadCommand(), newCutCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
+		newOverloadCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
 }
 
 func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {
@@ -77,6 +77,17 @@ func newCutCommand() *cobra.Command {
 	flags.BoolVar(&options.KillLeader, "kill-leader", false, "crash the leader at the moment of the cut")
 	flags.BoolVar(&options.IsolatePlatform, "isolate", false, "cut p0 off from the servers during the cut")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateCut(options) })
+	return command
+}
+
+func newLongJobsCommand() *cobra.Command {
+	command := newGeneratorCommand("long-jobs", "Jobs of hours and a backlog meet a cut and then a ramp", "--platforms 80 --output long-jobs.jsonl.gz")
+	options, flags := scenario.NewLongJobOptions(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.IntVar(&options.TasksPerCell, "tasks-per-cell", options.TasksPerCell, "number of running and waiting tasks for each cell")
+	flags.Float64Var(&options.RequestsPerSecond, "rate", options.RequestsPerSecond, "requests a second")
+	flags.BoolVar(&options.KillLeader, "kill-leader", false, "crash the leader in the middle of the ramp")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateLongJobs(options) })
 	return command
 }
 

@@ -22,10 +22,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/harness/bench/load"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 // waitingDelay keeps the tasks of Options.WaitingCount waiting throughout a run.
 const waitingDelay = 2 * time.Hour
+
+// fillRate is the rate, in requests a second, at which Options.HasLongJobs fills the fleet.
+const fillRate = 5000
 
 // Options configures Run.
 type Options struct {
@@ -36,7 +40,9 @@ type Options struct {
 	OfferedLoad float64
 	// HasEclipse lets an eclipse cross the fleet in each phase.
 	HasEclipse bool
-	Protocol   Protocol
+	// HasLongJobs replaces the workload with jobs of hours, which first fill the fleet and a backlog. A new cluster gets orbits.
+	HasLongJobs bool
+	Protocol    Protocol
 	// ConnectionCount is the number of clients, each with its own connections.
 	ConnectionCount int
 	// OwnTenant, if set, submits every request with a token of its own, instead of the operator for many tenants.
@@ -80,7 +86,7 @@ type Report struct {
 // PhaseReport is the result at one rate.
 type PhaseReport struct {
 	*load.Result
-	// Service is nil with a retention, which deletes the sampled tasks.
+	// Service is nil with a retention, which deletes the sampled tasks, and with long jobs, which outlast the run.
 	Service *Service `json:"service,omitempty"`
 	// Processes has each local server, the sum of the agents, the simulator and the load generator.
 	Processes []ProcessUsage `json:"processes"`
@@ -103,6 +109,9 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	if options.HasLongJobs {
+		options.selectLongJobs()
+	}
 	r := &run{Options: options}
 	if r.Directory == "" {
 		if r.Directory, err = os.MkdirTemp("", "umbra-bench-"); err != nil {
@@ -119,6 +128,12 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	}
 	defer r.operator.Close()
 	return r.measure(ctx)
+}
+
+func (o *Options) selectLongJobs() {
+	o.IsMixed, o.OfferedLoad = true, 0
+	o.MeanPowerWatts, o.MeanDuration = scenario.LongJobMeanPowerWatts, scenario.LongJobMeanSeconds*time.Second
+	o.Shape.Fleet.Orbits = scenario.NewLongJobOptions().Fleet.Orbits
 }
 
 func (o Options) validate() error {
@@ -174,11 +189,13 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	}
 	report := &Report{Cluster: r.describeCluster(), Protocol: r.Protocol, CellCount: len(cells)}
 	fmt.Fprintf(r.Progress, "measuring %s, with %d cells\n", report.Cluster, report.CellCount)
-	for index, phase := range r.listPhases() {
-		if r.WaitingCount > 0 && index == 0 {
-			fmt.Fprintf(r.Progress, "submitting %d waiting tasks\n", r.WaitingCount)
+	phases := r.listPhases(len(cells))
+	for index, phase := range phases {
+		isPreparation := index < len(phases)-len(r.Rates)
+		if isPreparation {
+			fmt.Fprintf(r.Progress, "first submitting %.0f tasks\n", phase.Rate*phase.Duration.Seconds())
 		}
-		result, err := r.runPhase(ctx, phase, index == len(r.listPhases())-1)
+		result, err := r.runPhase(ctx, phase, isPreparation, index == len(phases)-1)
 		if err != nil {
 			return nil, err
 		}
@@ -236,14 +253,22 @@ func (r *run) readCells(ctx context.Context) ([]*umbrav1.Cell, error) {
 	return cells, nil
 }
 
-func (r *run) listPhases() []load.Phase {
+// newPreparation returns a phase that submits taskCount tasks at rate.
+func (r *run) newPreparation(taskCount int, rate float64, startDelay time.Duration) load.Phase {
+	phase := r.Phase
+	phase.Rate, phase.Warmup, phase.StartDelay = rate, 0, startDelay
+	phase.Duration = time.Duration(float64(taskCount) / rate * float64(time.Second))
+	return phase
+}
+
+// listPhases returns the preparations, and then one phase for each rate.
+func (r *run) listPhases(cellCount int) []load.Phase {
 	var phases []load.Phase
+	if r.HasLongJobs {
+		phases = append(phases, r.newPreparation(scenario.LongJobsPerCell*cellCount, fillRate, 0))
+	}
 	if r.WaitingCount > 0 {
-		phase := r.Phase
-		phase.Rate, phase.Warmup = r.Rates[0], 0
-		phase.StartDelay = waitingDelay
-		phase.Duration = time.Duration(float64(r.WaitingCount) / phase.Rate * float64(time.Second))
-		phases = append(phases, phase)
+		phases = append(phases, r.newPreparation(r.WaitingCount, r.Rates[0], waitingDelay))
 	}
 	for index, rate := range r.Rates {
 		phase := r.Phase
@@ -256,10 +281,10 @@ func (r *run) listPhases() []load.Phase {
 	return phases
 }
 
-func (r *run) runPhase(ctx context.Context, phase load.Phase, isLast bool) (*PhaseReport, error) {
+func (r *run) runPhase(ctx context.Context, phase load.Phase, isPreparation, isLast bool) (*PhaseReport, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if r.HasEclipse && phase.StartDelay == 0 {
+	if r.HasEclipse && !isPreparation {
 		if err := r.scheduleEclipse(ctx, phase); err != nil {
 			return nil, err
 		}
@@ -281,7 +306,7 @@ func (r *run) runPhase(ctx context.Context, phase load.Phase, isLast bool) (*Pha
 	result, err := load.Run(ctx, phase, senders)
 	report := &PhaseReport{Result: result, Processes: <-usage}
 	err = errors.Join(err, observers.Wait())
-	if err == nil && r.Retention == 0 && phase.StartDelay == 0 {
+	if err == nil && r.Retention == 0 && !r.HasLongJobs && !isPreparation {
 		report.Service, err = meter.summarize(ctx)
 	}
 	return report, err

@@ -54,3 +54,18 @@ func TestOverloadedFleetReportsGoodputAndBacklog(t *testing.T) {
 		t.Errorf("service = %+v, expected an overload with a backlog, of which a part ran", service)
 	}
 }
+
+func TestLongJobsFillTheFleetAndLeaveABacklog(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.NewShape(1, 2))
+	report, err := Run(t.Context(), Options{
+		Phase: load.Phase{Workload: load.NewWorkload(), Duration: time.Second}, Rates: []float64{50}, HasLongJobs: true, CheckedRate: fillRate,
+		Protocol: ProtocolStream, ConnectionCount: 1, ConfigPath: cluster.ConfigPath, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if check := report.Check; check.StartedCount < 60 || check.StartedCount == check.TaskCount || check.SucceededCount > 0 || len(check.Violations) > 0 {
+		t.Errorf("check = %+v, expected full cells, waiting tasks, and no exit or violation", check)
+	}
+}

@@ -41,6 +41,8 @@ type CheckReport struct {
 	SucceededCount int `json:"succeeded"`
 	// CompletionDelayP99 is how much later than start plus duration a success committed.
 	CompletionDelayP99 float64 `json:"completion_delay_p99_ms"`
+	// SlowestPublication is the longest time from a change of a limit to its acknowledgement.
+	SlowestPublication int64 `json:"slowest_publication_ms"`
 
 	completionDelays []time.Duration
 }
@@ -130,7 +132,11 @@ func (c *check) finish(ctx context.Context) (*CheckReport, error) {
 }
 
 // ObserveRun implements history.Observer.
-func (*CheckReport) ObserveRun(*history.Run) {}
+func (c *CheckReport) ObserveRun(run *history.Run) {
+	for _, publication := range run.Publications {
+		c.SlowestPublication = max(c.SlowestPublication, (publication.Committed - max(0, publication.Sent)).Milliseconds())
+	}
+}
 
 // ObserveCell implements history.Observer.
 func (*CheckReport) ObserveCell(*history.Cell) {}
@@ -151,8 +157,8 @@ func (c *CheckReport) ObserveTask(task *history.Task) {
 
 // WriteSummary prints the report for a terminal.
 func (c *CheckReport) WriteSummary(output io.Writer) {
-	fmt.Fprintf(output, "checked %d tasks: %d started, %d succeeded, completion delay p99 %.0f ms; %d violations, findings %v\n",
-		c.TaskCount, c.StartedCount, c.SucceededCount, c.CompletionDelayP99, len(c.Violations), c.FindingCounts)
+	fmt.Fprintf(output, "checked %d tasks: %d started, %d succeeded, completion delay p99 %.0f ms; slowest limit publication %d ms; %d violations, findings %v\n",
+		c.TaskCount, c.StartedCount, c.SucceededCount, c.CompletionDelayP99, c.SlowestPublication, len(c.Violations), c.FindingCounts)
 	findings := slices.Concat(c.Violations, c.Anomalies)
 	for _, finding := range findings[:min(len(findings), 5)] {
 		fmt.Fprintf(output, "  %v\n", finding)
