@@ -36,6 +36,8 @@ that the code had when they were written. Packages are below `internal/`, except
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
 | Transactions replace immutable records | [ledger-records](ledger-records.md) | `ledger` | Current |
+| Only a cell's newest publication is planned | [publication-queue](publication-queue.md) | `shard` | Current |
+| Doubtful telemetry only lowers limits | [doubtful-telemetry](doubtful-telemetry.md) | `planner` | Current |
 | Live tasks are held encoded | [task-encoding](task-encoding.md) | `ledger` | Current |
 | A large spec is stored once | [large-specs](large-specs.md) | `ledger` | Current |
 | Writes take effect at most once | [at-most-once](at-most-once.md) | `planner` | Current |

@@ -14,4 +14,6 @@ Two designs were dropped. Letting any former publisher lower the limits lets a w
 
 A later attempt let a former publisher return only with a lower limit. That refused the replaced publisher, but a wrong one with a low limit then locked the right one out, and `TestDisplacedPublisherTakesItsCellBackUntilAnOperatorFreesIt` failed.
 
+[Ceilings](doubtful-telemetry.md) have since replaced tenures.
+
 **Tests.** `internal/planner/displaced_publisher_test.go`.

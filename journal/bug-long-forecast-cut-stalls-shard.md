@@ -15,6 +15,8 @@ A cell of 500 jobs now takes 2 to 9 ms of CPU time on a loaded host, with 1,000 
 That is 13 µs a job, half of it in the commit, and no longer depends much on the forecast. A thousand such cells exceed 5 s. Every shed job needs a revision in the transaction of its cut, so a bound needs
 a limit on a shard's started tasks, which would refuse work that is accepted today. `planner.TestLateCutOfAFleetOfFullCellsTakesFiveSeconds` is the expected failure; for a while only the ratio below was checked.
 
+A distant cut [now yields](publication-queue.md) to those in force. The cost of each job remains, as `cut-of-many-jobs`.
+
 **Cost.** After such a cut, a job may at first get a slower profile than the exact limits allow, or lose a distant part of it. Later ticks plan on the exact limits.
 
 **Tests.** `planner.TestTimeOfALateCutIsLinearInTheJobs`, `planner.TestTimeOfALateCutHardlyDependsOnTheForecast` and `timeline.TestCoarseLimitsAreFewAndLowerAndKeepTheFirstOvercommit`.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a rate now stops the cell, like every other impossible value (`TestExcessiveBackplaneRateStopsItsCell`).
 
-**Open.** A fix of `wrong-platform-hides-cut` (`TestWrongPlatformHidesNoCut`) failed. The adapter bisected a refused request, and sent the entry again on the platform that the refusal named.
+**[Fixed later](doubtful-telemetry.md).** A first fix of `wrong-platform-hides-cut` (`TestWrongPlatformHidesNoCut`) failed. The adapter bisected a refused request, and sent the entry again on the platform that the refusal named.
 An independent test showed three faults, so it was undone:
 
 - A mistyped cell name bound another platform's cell to this adapter, and the cuts of that cell's own adapter were then refused.

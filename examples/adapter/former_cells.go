@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/google/renameio/v2"
@@ -14,10 +16,15 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
-// cellHistory stores the published cells, so that the next process knows the platform of one that its file omits.
+// namePattern matches the names that the servers accept.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// cellHistory stores the published cells, so that the next process too knows a platform or a safety share that its file omits.
 type cellHistory struct {
 	path   string
 	stored *umbrav1.PublishTelemetryRequest
+	// isUnwritten is set if the last write of stored has failed.
+	isUnwritten bool
 	// formerCells holds those that only an earlier process has published.
 	formerCells []*umbrav1.CellTelemetry
 }
@@ -39,23 +46,45 @@ func (h *cellHistory) listSensedCells(latest *latestTelemetry) []*umbrav1.CellTe
 	})
 }
 
+// fillOmittedValues gives each of cells its last platform and safety share, where it lacks a valid one.
+// The servers keep an omitted share too, so the agents sense what was planned.
+func (h *cellHistory) fillOmittedValues(cells []*umbrav1.CellTelemetry) {
+	storedCells := map[string]*umbrav1.CellTelemetry{}
+	for _, cell := range h.stored.Cells {
+		storedCells[cell.Cell] = cell
+	}
+	for _, cell := range cells {
+		stored := storedCells[cell.Cell]
+		if stored == nil {
+			continue
+		}
+		if !namePattern.MatchString(cell.Platform) && cell.Platform != stored.Platform {
+			slog.Warn("using the last platform of a cell without a valid one", "cell", cell.Cell, "platform", cell.Platform, "last_platform", stored.Platform)
+			cell.Platform = stored.Platform
+		}
+		cell.SafetyPowerWatts, cell.SafetyHeatWatts = cmp.Or(cell.SafetyPowerWatts, stored.SafetyPowerWatts), cmp.Or(cell.SafetyHeatWatts, stored.SafetyHeatWatts)
+	}
+}
+
 // recordCells stores the cells of a version and the remaining former ones, if that list has changed.
 func (h *cellHistory) recordCells(cells []*umbrav1.CellTelemetry) {
 	next, isListed := &umbrav1.PublishTelemetryRequest{}, map[string]bool{}
 	for _, cell := range cells {
-		next.Cells, isListed[cell.Cell] = append(next.Cells, newStoppedCell(cell)), true
+		stored := newStoppedCell(cell)
+		stored.SafetyPowerWatts, stored.SafetyHeatWatts = cell.SafetyPowerWatts, cell.SafetyHeatWatts
+		next.Cells, isListed[cell.Cell] = append(next.Cells, stored), true
 	}
+	h.fillOmittedValues(next.Cells)
 	h.formerCells = slices.DeleteFunc(h.formerCells, func(cell *umbrav1.CellTelemetry) bool { return isListed[cell.Cell] })
-	if next.Cells = append(next.Cells, h.formerCells...); proto.Equal(next, h.stored) {
+	if next.Cells = append(next.Cells, h.formerCells...); proto.Equal(next, h.stored) && !h.isUnwritten {
 		return
 	}
+	h.stored = next
 	content, err := protojson.Marshal(next)
 	if err == nil {
 		err = renameio.WriteFile(h.path, content, 0o600)
 	}
-	if err != nil {
+	if h.isUnwritten = err != nil; h.isUnwritten {
 		slog.Error("the list of published cells cannot be stored", "path", h.path, "error", err)
-		return
 	}
-	h.stored = next
 }

@@ -111,6 +111,7 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 			knownCells = superseded.Cells
 		}
 		listedCells := request.Cells
+		history.fillOmittedValues(listedCells)
 		if request.Cells = completeCells(listedCells, slices.Concat(knownCells, formerCells)); err == nil {
 			knownCells = listedCells
 		}
@@ -135,7 +136,10 @@ func readMessage(path string, message *umbrav1.PublishTelemetryRequest) error {
 	if err != nil {
 		return err
 	}
-	return protojson.Unmarshal(content, message)
+	if err := protojson.Unmarshal(content, message); err != nil {
+		return err
+	}
+	return markFailedReadings(content, message.Cells)
 }
 
 // publishVersions resends the newest version until it commits. The client fails over and backs off.

@@ -2,9 +2,12 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -27,13 +30,28 @@ func completeCells(cells, superseded []*umbrav1.CellTelemetry) []*umbrav1.CellTe
 		entries[cell.Cell] = cell
 	}
 	for _, previous := range superseded {
-		if cell := entries[previous.Cell]; cell != nil {
-			cell.Platform = cmp.Or(cell.Platform, previous.Platform)
-		} else {
+		if entries[previous.Cell] == nil {
 			entries[previous.Cell] = newStoppedCell(previous)
 		}
 	}
 	return slices.SortedFunc(maps.Values(entries), func(a, b *umbrav1.CellTelemetry) int { return cmp.Compare(a.Cell, b.Cell) })
+}
+
+// markFailedReadings makes each of cells invalid whose safety share is null in content, the JSON that they
+// were decoded from. JavaScript and serde_json write a NaN as null, which protojson reads as an omitted field.
+func markFailedReadings(content []byte, cells []*umbrav1.CellTelemetry) error {
+	var file struct{ Cells []map[string]any }
+	if err := json.Unmarshal(content, &file); err != nil {
+		return err
+	}
+	for index, fields := range file.Cells {
+		for name, value := range fields {
+			if value == nil && strings.HasPrefix(name, "safety") {
+				cells[index].SafetyPowerWatts, cells[index].SafetyHeatWatts = math.NaN(), math.NaN()
+			}
+		}
+	}
+	return nil
 }
 
 func hasValidValues(cell *umbrav1.CellTelemetry) bool {
@@ -51,7 +69,7 @@ func hasValidValues(cell *umbrav1.CellTelemetry) bool {
 		cell.BackplaneBitsPerSecond >= 0 && cell.BackplaneBitsPerSecond <= maxBackplaneBitsPerSecond
 }
 
-// newStoppedCell returns telemetry that leaves the jobs of cell nothing. The servers keep the ratings that it omits.
+// newStoppedCell returns telemetry that leaves the jobs of cell nothing. The servers keep the ratings and the safety share that it omits.
 func newStoppedCell(cell *umbrav1.CellTelemetry) *umbrav1.CellTelemetry {
 	return &umbrav1.CellTelemetry{Cell: cell.Cell, Platform: cell.Platform, Degraded: cell.Degraded}
 }

@@ -53,37 +53,29 @@ func TestExcessiveBackplaneRateStopsItsCell(t *testing.T) {
 	}
 }
 
-// platformServer has one cell, and refuses it on any platform but p0.
-type platformServer struct{ limitWatts float64 }
-
-func (s *platformServer) PublishTelemetry(_ context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
-	if request.Cells[0].Platform != "p0" {
-		return nil, status.Error(codes.FailedPrecondition, "the cell belongs to platform p0")
+func TestInvalidOrOmittedPlatformIsReplacedByTheLastOne(t *testing.T) {
+	writeCells := startPolling(t, newLatestTelemetry())
+	for _, platform := range []string{`"p0"`, `"p 0"`, `"p 0"`, `""`, "null"} {
+		cell := writeCells(`{"cell": "a", "powerLimitWatts": 600, "platform": ` + platform + "}").Cells[0]
+		if cell.Platform != "p0" || cell.PowerLimitWatts != 600 {
+			t.Errorf("with platform %s, the entry is %v, expected 600 W on p0", platform, cell)
+		}
 	}
-	s.limitWatts = request.Cells[0].PowerLimitWatts
-	return &umbrav1.PublishTelemetryResponse{}, nil
 }
 
-func TestWrongPlatformHidesNoCut(t *testing.T) {
-	latest := newLatestTelemetry()
-	writeCells := startPolling(t, latest)
-	var server platformServer
-	var publisher sync.WaitGroup
-	ctx, cancel := context.WithCancel(t.Context())
-	publisher.Go(func() { publishVersions(ctx, &server, latest) })
-
-	for _, cell := range []string{`{"cell": "a", "platform": "p0", "powerLimitWatts": 2000}`, `{"cell": "a", "platform": "p1", "powerLimitWatts": 600}`} {
-		sequence := writeCells(cell).Sequence
-		require.WaitUntil(t, "the server has answered", func() bool { return latest.publishedSequence.Load() >= sequence })
+func TestMissingSafetyShareIsNotGivenToJobs(t *testing.T) {
+	writeCells := startPolling(t, newLatestTelemetry())
+	for _, step := range []struct {
+		fields        string
+		expectedWatts int64
+	}{
+		{`"safetyPowerWatts": null`, 0}, {`"safetyPowerWatts": 200`, 1800}, {`"safety_heat_watts": null`, 0}, {`"forecast": null`, 1800}, {`"safetyPowerWatts": 100`, 1900},
+	} {
+		reading := newReading(writeCells(`{"cell": "a", "powerLimitWatts": 2000, ` + step.fields + "}").Cells[0])
+		if actual := (reading.PowerLimitMilliwatts - reading.SafetyPowerMilliwatts) / 1000; actual != step.expectedWatts {
+			t.Errorf("with %s, jobs get %d W, expected %d W", step.fields, actual, step.expectedWatts)
+		}
 	}
-	cancel()
-	publisher.Wait()
-
-	var err error
-	if server.limitWatts > 600 {
-		err = fmt.Errorf("published limit = %v W, expected at most 600", server.limitWatts)
-	}
-	require.ExpectedFailure(t, "wrong-platform-hides-cut", err)
 }
 
 // strictServer refuses a whole request if one of its cells has no name.
@@ -116,12 +108,12 @@ func TestOmittedOrRepeatedCellIsPublishedAsStopped(t *testing.T) {
 
 	var actual []string
 	for _, cell := range completeCells(
-		[]*umbrav1.CellTelemetry{newCell("repeated", "p"), newCell("repeated", "p"), newCell("incomplete", "")},
-		[]*umbrav1.CellTelemetry{newCell("omitted", "p"), newCell("incomplete", "p")}) {
+		[]*umbrav1.CellTelemetry{newCell("repeated", "p"), newCell("repeated", "p")},
+		[]*umbrav1.CellTelemetry{newCell("omitted", "p")}) {
 		actual = append(actual, fmt.Sprint(cell.Cell, " ", cell.Platform, " ", cell.PowerLimitWatts))
 	}
 
-	if expected := []string{"incomplete p 600", "omitted p 0", "repeated p 0"}; !slices.Equal(actual, expected) {
+	if expected := []string{"omitted p 0", "repeated p 0"}; !slices.Equal(actual, expected) {
 		t.Errorf("cells = %q, expected %q", actual, expected)
 	}
 }

@@ -1,93 +1,77 @@
 package planner
 
-import (
-	"fmt"
-	"testing"
+import "testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
-	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-)
-
-// publishAs publishes p0-c0, expects it to be bound to expectedHolder, and advances beyond a validity of one second.
-func (s *testShard) publishAs(publisher string, powerWatts, validity int64, expectedHolder string) {
+// publishAs publishes p0-c0, expects a limit of expectedWatts, and advances beyond a validity of one second.
+func (s *testShard) publishAs(publisher string, powerWatts, validity, expectedWatts int64) {
 	s.Helper()
 	publication := s.newPublication("p0-c0", powerWatts)
 	publication.Telemetry.Publisher, publication.Telemetry.ValidUntil = publisher, s.now+validity
 	s.tryCommand(newPublishCommand(publication))
-	expectEqual(s, "publisher", s.state.Cell("p0-c0").Record.Telemetry.Publisher, expectedHolder)
+	s.expectLimit(s.now, expectedWatts)
 	s.advance(second + handoverDelay)
 }
 
-func TestDisplacedPublisherTakesItsCellBackUntilAnOperatorFreesIt(t *testing.T) {
+func TestReplacedPublisherNeitherLiftsNorLocksOutTheCutsOfItsSuccessor(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	for _, publisher := range []string{"first", "first", "first", "second", "second"} {
-		s.publishAs(publisher, 2000, second, publisher)
-	}
-	s.publishAs("third", 500, hour, "third")
-	s.publishAs("second", 2000, hour, "second")
-	s.publishAs("third", 500, hour, "second")
-	s.publishAs("first", 2000, 0, "second")
-	s.publishAs("first", 2000, hour, "first")
-	s.publishAs("second", 2000, hour, "first")
-	s.publishAs("third", 2000, hour, "first")
-
-	s.publishAs(OperatorPublisher, 2000, second, OperatorPublisher)
-	s.publishAs("third", 2000, hour, "third")
-	s.publishAs("first", 500, hour, "third")
+	s.publishAs("replaced", 2000, second, 2000)
+	s.publishAs("replaced", 2000, second, 2000)
+	s.publishAs("successor", 500, hour, 500)
+	s.publishAs("replaced", 2000, hour, 500)
+	s.publishAs("replaced", 1900, hour, 500)
+	s.publishAs("successor", 400, hour, 400)
+	s.publishAs("successor", 2000, hour, 1900)
+	s.publishAs("stranger", 300, hour, 1900)
 }
 
-func TestIntermediatePublisherDoesNotLockOutItsSuccessor(t *testing.T) {
+func TestEveryDisplacedPublisherCanCutItsCell(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.publishAs("original", 2000, second, "original")
-	s.publishAs("intermediate", 2000, second, "intermediate")
-	s.publishAs("successor", 2000, hour, "successor")
-	s.publishAs("intermediate", 2000, hour, "successor")
-	s.publishAs("successor", 2000, hour, "successor")
-	s.publishAs("intermediate", 500, hour, "successor")
+	s.publishAs("first", 2000, second, 2000)
+	s.publishAs("second", 2000, second, 2000)
+	s.publishAs("third", 2000, 24*hour, 2000)
+	s.advance(2 * hour)
+	s.publishAs("first", 300, 0, 2000)
+	s.publishAs("second", 600, hour, 600)
+	s.publishAs("first", 500, hour, 500)
+	s.publishAs("third", 2000, hour, 500)
+	s.publishAs("first", 2000, hour, 600)
 }
 
-func TestCutDecidesBetweenPublishersOfEqualTenure(t *testing.T) {
+func TestLimitOfAWrongPublisherEndsWithItsValidityOrAnOperatorsPublication(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.publishAs("hardware", 2000, second, "hardware")
-	s.publishAs("other", 2000, hour, "other")
-	s.publishAs("hardware", 500, hour, "hardware")
-	s.publishAs("other", 2000, hour, "hardware")
+	s.publishAs("hardware", 2000, second, 2000)
+	s.publishAs("wrong", 500, 20*second, 500)
+	s.publishAs("hardware", 2000, hour, 500)
+	s.publishAs("hardware", 2000, hour, 2000)
+
+	s.publishAs("wrong", 500, 24*hour, 500)
+	s.publishAs(OperatorPublisher, 1800, second, 1800)
+	s.publishAs("hardware", 2000, hour, 2000)
+	s.publishAs("wrong", 500, hour, 2000)
 }
 
 func TestEstablishedPublisherKeepsItsCell(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.publishAs("original", 2000, 3*hour, "original")
-	s.advance(2 * hour)
-	s.publishAs("original", 2000, second, "original")
-	s.publishAs("successor", 2000, 3*hour, "successor")
+	s.publishAs("original", 2000, second, 2000)
+	s.publishAs("successor", 2000, 3*hour, 2000)
 	s.advance(establishedTenure)
-	s.publishAs("successor", 2000, hour, "successor")
-	s.publishAs("original", 500, hour, "successor")
+	s.publishAs("successor", 2000, hour, 2000)
+	s.publishAs("original", 500, hour, 2000)
 }
 
-func TestTenureOfAPublisherThatAnEarlierReleaseBoundCountsFromTheUpgrade(t *testing.T) {
-	const now = 100 * hour
-	for publicationCount, expectedTenure := range []int64{0, 0, minute} {
-		telemetry := &pb.Telemetry{Publisher: "earlier"}
-		for index := range int64(publicationCount) {
-			telemetry = addTenures(now+index*minute, &pb.Telemetry{Publisher: "earlier"}, telemetry)
-		}
-		telemetry = addTenures(now+hour, &pb.Telemetry{Publisher: "successor"}, telemetry)
-		expectEqual(t, "tenure", findFormerPublisher(telemetry, "earlier").Tenure, expectedTenure)
-	}
-}
-
-func TestReplacedPublisherDoesNotTakeTheCellFromANewSuccessor(t *testing.T) {
+func TestReturningPublisherKeepsTheSafetyShareAndHealthOfItsSuccessor(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.publishAs("replaced", 2000, second, "replaced")
-	s.publishAs("replaced", 2000, second, "replaced")
-	s.publishAs("successor", 500, hour, "successor")
-	publication := s.newPublication("p0-c0", 2000)
-	publication.Telemetry.Publisher = "replaced"
+	s.publishAs("replaced", 2000, second, 2000)
+	delayed, newest := s.newPublication("p0-c0", 2000), s.newPublication("p0-c0", 1500)
+	delayed.Telemetry.Publisher, newest.Telemetry.Publisher = "successor", "successor"
+	newest.Telemetry.SafetyPower, newest.Telemetry.Degraded = 700*watt, true
+	s.execute(newPublishCommand(newest))
 
-	var err error
-	if refusal := s.tryCommand(newPublishCommand(publication)).Refusal; refusal != pb.Refusal_REFUSAL_WRONG_PUBLISHER {
-		err = fmt.Errorf("refusal = %v, expected REFUSAL_WRONG_PUBLISHER", refusal)
-	}
-	require.ExpectedFailure(t, "replaced-publisher-returns", err)
+	s.publishAs("replaced", 2000, hour, 1500)
+	s.execute(newPublishCommand(delayed))
+
+	telemetry := s.state.Cell("p0-c0").Record.Telemetry
+	s.expectLimit(s.now, 1500)
+	expectEqual(t, "safety power", telemetry.SafetyPower, 700*watt)
+	expectEqual(t, "degraded", telemetry.Degraded, true)
 }

@@ -67,13 +67,15 @@ func TestTimeOfALateCutIsLinearInTheJobs(t *testing.T) {
 }
 
 // A shard plans the cuts of its cells one after another. A thousand cells are so near the bound that the host would decide the result.
-func TestLateCutOfAFleetOfFullCellsTakesFiveSeconds(t *testing.T) {
-	const cellCount = 6400
+func TestCutOfMillionsOfJobsTakesFiveSeconds(t *testing.T) {
+	const cellCount, jobCount = 16_000, 500
+	s := newTestShard(t, 1, 1)
+	s.submitMany("job", jobCount, 3, hour, 2*hour)
 	var err error
-	if cellTime := max(measureLateCut(t, 500, 1000), measureLateCut(t, 500, 1000)); cellCount*cellTime > limitPromiseTime*time.Millisecond {
+	if cellTime := measureThreadTime(t, func() { s.planner.Execute(s.now, s.newFleetCut(100)) }); cellCount*cellTime > limitPromiseTime*time.Millisecond {
 		err = fmt.Errorf("the cut of one of %d cells takes %v", cellCount, cellTime)
 	}
-	require.ExpectedFailure(t, "long-forecast-cut-of-many-cells", err)
+	require.ExpectedFailure(t, "cut-of-many-jobs", err)
 }
 
 func TestTimeOfALateCutHardlyDependsOnTheForecast(t *testing.T) {

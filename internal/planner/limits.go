@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,7 +10,6 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -43,53 +43,6 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 	}
 	step := limits[findLimitIndex(limits, time)]
 	return timeline.Load{Power: step.Power, Heat: step.Heat}
-}
-
-// publishTelemetry commits each publication, together with the shedding that it
-// forces, in a transaction of its own. It drops those that are not the cell's newest.
-func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
-	result, hasNewCells := &ledgerpb.Result{}, false
-	for _, publication := range command.Publications {
-		var record *ledgerpb.Cell
-		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
-		if cell != nil {
-			record = lifecycle.CopyCell(cell.Record)
-		} else if record, isRetired = p.state.NewCellRecord(publication.Cell, publication.Platform); !isRetired && command.SkipsNewCells {
-			hasNewCells = true
-			continue
-		}
-		if record.Platform != publication.Platform {
-			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
-				record.Name, record.Platform, publication.Platform)
-			continue
-		}
-		publication, refusal := bindPublication(now, record.Telemetry, publication)
-		if refusal != nil {
-			if !isRetired {
-				result = refusal
-			}
-			continue
-		}
-		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
-			continue
-		}
-		telemetry := withDefaultRatings(publication, record.Telemetry)
-		telemetry = addExtraSafety(telemetry, record.Telemetry)
-		telemetry = addLowestPastStep(now, telemetry, publication.Forecast)
-		telemetry = addTenures(now, telemetry, record.Telemetry)
-		telemetry = addContradictedForecast(now, telemetry, publication.Forecast, record)
-		record.Telemetry = advanceObservation(now, telemetry, publication.Forecast, record.Limits)
-		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if isRetired {
-			transaction := p.committer.NewTransaction(now)
-			transaction.Settings = []*ledgerpb.Setting{ledger.NewRetirementMarker(transaction, record)}
-			result = p.committer.CommitResult(transaction, result)
-		} else if err := p.commitLimits(now, cell, record); err != nil {
-			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-		}
-	}
-	result.HasNewCells = hasNewCells
-	return result
 }
 
 // advanceObservation returns a publication's telemetry as of now. If a rise
@@ -210,6 +163,26 @@ func capContradictedSteps(present *ledgerpb.LimitStep, forecast []*ledgerpb.Limi
 		steps = append(steps, step)
 	}
 	return steps
+}
+
+// delayLoweredRises returns limits, which start now, without the rises of the next limitPromiseTime if previous had expected more
+// of them. An unforecast ramp lowers such a rise with every publication, so its last forecast is too high. An observation ends the delay.
+func delayLoweredRises(limits, previous []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
+	heldUntil := limits[0].Start + limitPromiseTime
+	index := findLimitIndex(limits, heldUntil)
+	forecast, expectedNow, expected := findLimit(limits, heldUntil), findLimit(previous, limits[0].Start), findLimit(previous, heldUntil)
+	ceiling := timeline.Load{Power: math.MaxInt64, Heat: math.MaxInt64}
+	if expectedNow.Power < expected.Power && limits[0].Power < forecast.Power && forecast.Power < expected.Power {
+		ceiling.Power = limits[0].Power
+	}
+	if expectedNow.Heat < expected.Heat && limits[0].Heat < forecast.Heat && forecast.Heat < expected.Heat {
+		ceiling.Heat = limits[0].Heat
+	}
+	if ceiling.Min(forecast) == forecast {
+		return limits
+	}
+	held := capLimits(limits[:findLimitIndex(limits, heldUntil-1)+1], ceiling)
+	return append(appendLimit(held, heldUntil, forecast), limits[index+1:]...)
 }
 
 // appendLimit appends a step to limits unless it repeats the last one.

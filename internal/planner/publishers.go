@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // OperatorPublisher is the Telemetry.Publisher of an operator, who may overrule any publisher with a higher incarnation.
@@ -15,45 +16,48 @@ const OperatorPublisher = "operator"
 // handoverDelay is for how many milliseconds a cell stays bound to a publisher whose telemetry has expired.
 const handoverDelay = 10_000
 
-// establishedTenure is after how many milliseconds of publishing a cell a publisher has replaced the former ones for good.
+// establishedTenure is after how many milliseconds as a cell's only publisher one has replaced the former ones for good.
 const establishedTenure = 3_600_000
 
-// maxFormerPublishers bounds Telemetry.FormerPublishers, which keeps the longest tenures.
+// maxFormerPublishers bounds Telemetry.FormerPublishers, which keeps the latest ones.
 const maxFormerPublishers = 8
 
-// bindPublication returns publication as it is ordered against the cell's
-// current telemetry, which may be nil, or a refusal if the cell is bound to another publisher.
+// bindPublication returns publication as it is ordered against the cell's current telemetry, which may be nil.
+// It returns nil if the publication is outdated, and also a refusal if the cell is bound to another publisher.
 //
-// A cell is bound to its first publisher. Once that one's telemetry has expired,
-// any valid publication takes over, so no wrong incarnation keeps the right publisher out.
+// A cell is bound to its first publisher. Once that one's telemetry has expired, any valid publication takes
+// over, so no wrong incarnation keeps the right publisher out. A former publisher may return at any time.
 func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledgerpb.Publication) (*ledgerpb.Publication, *ledgerpb.Result) {
 	next, holder := publication.Telemetry, current.GetPublisher()
 	// A publication that a restore repeats may name no publisher.
 	publisher, handoverCount := cmp.Or(next.Publisher, holder), current.GetHandoverCount()
-	isOther := holder != "" && holder != publisher
-	isOlder := cmp.Or(cmp.Compare(next.PublisherIncarnation, current.GetPublisherIncarnation()), cmp.Compare(next.Sequence, current.GetSequence())) <= 0
-	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && next.ValidUntil > now
-	switch {
-	case isOther && next.ValidUntil > now && mayTakeBack(current, next), mayTakeOver && (isOther || isOlder):
+	isOther, isValid := holder != "" && holder != publisher, next.ValidUntil > now
+	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && isValid
+	switch former := findFormerPublisher(current, publisher); {
+	case former.GetCeiling().GetValidUntil() > now && !isNewer(next, former.Ceiling):
+		return nil, nil
+	case former != nil && isValid, mayTakeOver && (isOther || !isNewer(next, current)):
 		handoverCount++
 	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
 		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
 			publication.Cell, holder, publisher, handoverDelay/1000)
+	case !isNewer(next, current):
+		return nil, nil
 	}
-	if publisher != next.Publisher || handoverCount != next.HandoverCount {
-		publication = ledger.CopyMessage(publication)
-		publication.Telemetry = ledger.CopyMessage(next)
-		publication.Telemetry.Publisher, publication.Telemetry.HandoverCount = publisher, handoverCount
-	}
+	publication = ledger.CopyMessage(publication)
+	publication.Telemetry = ledger.CopyMessage(next)
+	publication.Telemetry.Publisher, publication.Telemetry.HandoverCount = publisher, handoverCount
 	return publication, nil
 }
 
-// mayTakeBack reports whether next is from a former publisher that has published the cell for longer
-// than that of current. Between equal tenures, the lower limit decides, because that one is safe.
-func mayTakeBack(current, next *ledgerpb.Telemetry) bool {
-	former, tenure := findFormerPublisher(current, next.Publisher), getTenure(current)
-	isCut := next.PowerLimit < current.PowerLimit || next.HeatLimit < current.HeatLimit
-	return former != nil && (former.Tenure > tenure || former.Tenure == tenure && isCut)
+type sequenced interface {
+	GetPublisherIncarnation() uint64
+	GetSequence() uint64
+}
+
+// isNewer compares only the incarnations and the sequences. previous may be nil.
+func isNewer(next *ledgerpb.Telemetry, previous sequenced) bool {
+	return cmp.Or(cmp.Compare(next.PublisherIncarnation, previous.GetPublisherIncarnation()), cmp.Compare(next.Sequence, previous.GetSequence())) > 0
 }
 
 // findFormerPublisher returns the named entry of telemetry, which may be nil, or nil.
@@ -66,34 +70,67 @@ func findFormerPublisher(telemetry *ledgerpb.Telemetry, name string) *ledgerpb.F
 	return nil
 }
 
-// getTenure returns for how long the publisher of telemetry has published its cell. Earlier releases recorded no tenure, so theirs is 0.
-func getTenure(telemetry *ledgerpb.Telemetry) int64 {
-	return min(telemetry.PublishedAt-telemetry.BoundAt, establishedTenure)
+// applyFormerPublishers completes record, which has new telemetry and replaces previous, with the cell's former publishers.
+//
+// Publications cannot tell hardware that returns after an outage from a replaced publisher
+// that was left running. So while several publishers' telemetry is valid, the strictest values hold.
+func applyFormerPublishers(now int64, record, previous *ledgerpb.Cell) {
+	telemetry, holder := record.Telemetry, previous.Telemetry.GetPublisher()
+	if telemetry.Publisher == "" || telemetry.Publisher == OperatorPublisher {
+		return
+	}
+	formerPublishers := previous.Telemetry.GetFormerPublishers()
+	telemetry.BoundAt = now
+	if holder == telemetry.Publisher {
+		// Ledger time may have been set back.
+		telemetry.BoundAt = min(cmp.Or(previous.Telemetry.BoundAt, now), now)
+	} else if holder != "" && holder != OperatorPublisher {
+		formerPublishers = append([]*ledgerpb.FormerPublisher{{Name: holder, Ceiling: computeCeiling(now, previous)}}, formerPublishers...)
+	}
+	for _, former := range formerPublishers {
+		hasClaim := former.Ceiling.GetValidUntil() > now || now-telemetry.BoundAt < establishedTenure
+		if hasClaim && former.Name != telemetry.Publisher && len(telemetry.FormerPublishers) < maxFormerPublishers {
+			telemetry.FormerPublishers = append(telemetry.FormerPublishers, former)
+		}
+	}
+	isValid := func(former *ledgerpb.FormerPublisher) bool { return former.Ceiling.GetValidUntil() > now }
+	if slices.ContainsFunc(telemetry.FormerPublishers, isValid) {
+		telemetry.OwnCeiling = computeCeiling(now, record)
+	}
+	for _, former := range telemetry.FormerPublishers {
+		if isValid(former) {
+			applyCeiling(record, former.Ceiling)
+		}
+	}
 }
 
-// addTenures returns telemetry, which replaces previous, with the tenures of its publisher and the former ones. previous may be nil.
-func addTenures(now int64, telemetry, previous *ledgerpb.Telemetry) *ledgerpb.Telemetry {
-	publisher, holder := telemetry.Publisher, previous.GetPublisher()
-	if publisher == "" || publisher == OperatorPublisher {
-		return telemetry
+// computeCeiling returns the strictest values that the cell's own publisher has stated for the rest of their validity.
+func computeCeiling(now int64, cell *ledgerpb.Cell) *ledgerpb.PublisherCeiling {
+	telemetry := cell.Telemetry
+	if telemetry.OwnCeiling != nil {
+		return telemetry.OwnCeiling
 	}
-	telemetry = ledger.CopyMessage(telemetry)
-	telemetry.PublishedAt = now
-	formerPublishers := previous.GetFormerPublishers()
-	if publisher == holder {
-		// Ledger time may have been set back.
-		telemetry.BoundAt = min(cmp.Or(previous.BoundAt, now), now-getTenure(previous))
-	} else {
-		returning := findFormerPublisher(previous, publisher)
-		telemetry.BoundAt = now - returning.GetTenure()
-		formerPublishers = slices.DeleteFunc(slices.Clone(formerPublishers), func(former *ledgerpb.FormerPublisher) bool { return former == returning })
-		if holder != "" && holder != OperatorPublisher {
-			formerPublishers = slices.Insert(formerPublishers, 0, &ledgerpb.FormerPublisher{Name: holder, Tenure: getTenure(previous)})
+	lowest := findLimit(cell.Limits, now)
+	for _, step := range cell.Limits {
+		if step.Start > now && step.Start < telemetry.ValidUntil {
+			lowest = lowest.Min(timeline.Load{Power: step.Power, Heat: step.Heat})
 		}
-		slices.SortStableFunc(formerPublishers, func(a, b *ledgerpb.FormerPublisher) int { return cmp.Compare(b.Tenure, a.Tenure) })
 	}
-	if getTenure(telemetry) < establishedTenure {
-		telemetry.FormerPublishers = formerPublishers[:min(len(formerPublishers), maxFormerPublishers)]
+	return &ledgerpb.PublisherCeiling{
+		PublisherIncarnation: telemetry.PublisherIncarnation, Sequence: telemetry.Sequence, ValidUntil: telemetry.ValidUntil,
+		PowerLimit: lowest.Power, HeatLimit: lowest.Heat, SafetyPower: telemetry.SafetyPower, SafetyHeat: telemetry.SafetyHeat, Degraded: telemetry.Degraded,
 	}
-	return telemetry
+}
+
+// applyCeiling makes record, whose telemetry is its own copy, at least as strict as ceiling.
+func applyCeiling(record *ledgerpb.Cell, ceiling *ledgerpb.PublisherCeiling) {
+	telemetry, limit := record.Telemetry, timeline.Load{Power: ceiling.PowerLimit, Heat: ceiling.HeatLimit}
+	observed := getObservation(telemetry).Min(limit)
+	telemetry.PowerLimit, telemetry.HeatLimit = min(telemetry.PowerLimit, limit.Power), min(telemetry.HeatLimit, limit.Heat)
+	telemetry.AssumedPower, telemetry.AssumedHeat = telemetry.PowerLimit-observed.Power, telemetry.HeatLimit-observed.Heat
+	addedPower, addedHeat := max(0, ceiling.SafetyPower-telemetry.SafetyPower), max(0, ceiling.SafetyHeat-telemetry.SafetyHeat)
+	telemetry.SafetyPower, telemetry.ExtraSafetyPower = telemetry.SafetyPower+addedPower, telemetry.ExtraSafetyPower+addedPower
+	telemetry.SafetyHeat, telemetry.ExtraSafetyHeat = telemetry.SafetyHeat+addedHeat, telemetry.ExtraSafetyHeat+addedHeat
+	telemetry.Degraded = telemetry.Degraded || ceiling.Degraded
+	record.Limits = capLimits(record.Limits, limit)
 }

@@ -36,7 +36,7 @@ func TestCellIsBoundToItsPublisherUntilItsTelemetryExpires(t *testing.T) {
 		actual := "applied"
 		if bound, refusal := bindPublication(c.now, current, &ledgerpb.Publication{Telemetry: next}); refusal != nil {
 			actual = "refused"
-		} else if ledger.ComparePublications(bound.Telemetry, current) <= 0 {
+		} else if ledger.ComparePublications(bound.GetTelemetry(), current) <= 0 {
 			actual = "dropped"
 		}
 		if actual != c.expected {

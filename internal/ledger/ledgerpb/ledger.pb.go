@@ -3720,11 +3720,12 @@ type Telemetry struct {
 	// By how much safety_power and safety_heat exceed their lowest values under the present ratings. Negative only with limits of zero.
 	ExtraSafetyPower int64 `protobuf:"varint,60,opt,name=extra_safety_power,json=extraSafetyPower,proto3" json:"extra_safety_power,omitempty"`
 	ExtraSafetyHeat  int64 `protobuf:"varint,61,opt,name=extra_safety_heat,json=extraSafetyHeat,proto3" json:"extra_safety_heat,omitempty"`
-	// The publishers that have lost the cell and may take it back.
+	// The publishers that have lost the cell and may return, the latest first.
 	FormerPublishers []*FormerPublisher `protobuf:"bytes,70,rep,name=former_publishers,json=formerPublishers,proto3" json:"former_publishers,omitempty"`
-	// The publisher's tenure is published_at - bound_at. Both are 0 before version 3 of the directory.
-	BoundAt     int64 `protobuf:"varint,71,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
-	PublishedAt int64 `protobuf:"varint,72,opt,name=published_at,json=publishedAt,proto3" json:"published_at,omitempty"`
+	// Since when the publisher has been the cell's only one.
+	BoundAt int64 `protobuf:"varint,71,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
+	// The publisher's own ceiling, if those of others have restricted this record.
+	OwnCeiling *PublisherCeiling `protobuf:"bytes,260,opt,name=own_ceiling,json=ownCeiling,proto3" json:"own_ceiling,omitempty"`
 	// If the forecast had only future steps, and the observation was below a step of an earlier
 	// forecast that had begun: that step, and then the forecast as it was published.
 	ContradictedForecast []*LimitStep `protobuf:"bytes,73,rep,name=contradicted_forecast,json=contradictedForecast,proto3" json:"contradicted_forecast,omitempty"`
@@ -3912,11 +3913,11 @@ func (x *Telemetry) GetBoundAt() int64 {
 	return 0
 }
 
-func (x *Telemetry) GetPublishedAt() int64 {
+func (x *Telemetry) GetOwnCeiling() *PublisherCeiling {
 	if x != nil {
-		return x.PublishedAt
+		return x.OwnCeiling
 	}
-	return 0
+	return nil
 }
 
 func (x *Telemetry) GetContradictedForecast() []*LimitStep {
@@ -3935,10 +3936,9 @@ func (x *Telemetry) GetLowestPastStep() *LimitStep {
 
 // FormerPublisher is a publisher to which a cell was bound.
 type FormerPublisher struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// For how long it has published the cell.
-	Tenure        int64 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ceiling       *PublisherCeiling      `protobuf:"bytes,260,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3980,11 +3980,112 @@ func (x *FormerPublisher) GetName() string {
 	return ""
 }
 
-func (x *FormerPublisher) GetTenure() int64 {
+func (x *FormerPublisher) GetCeiling() *PublisherCeiling {
 	if x != nil {
-		return x.Tenure
+		return x.Ceiling
+	}
+	return nil
+}
+
+// PublisherCeiling has the lowest limits, the safety share and the health of a publisher's last publication. They bind the cell until valid_until.
+type PublisherCeiling struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	PublisherIncarnation uint64                 `protobuf:"varint,1,opt,name=publisher_incarnation,json=publisherIncarnation,proto3" json:"publisher_incarnation,omitempty"`
+	Sequence             uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ValidUntil           int64                  `protobuf:"varint,3,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
+	PowerLimit           int64                  `protobuf:"varint,4,opt,name=power_limit,json=powerLimit,proto3" json:"power_limit,omitempty"`
+	HeatLimit            int64                  `protobuf:"varint,5,opt,name=heat_limit,json=heatLimit,proto3" json:"heat_limit,omitempty"`
+	SafetyPower          int64                  `protobuf:"varint,6,opt,name=safety_power,json=safetyPower,proto3" json:"safety_power,omitempty"`
+	SafetyHeat           int64                  `protobuf:"varint,7,opt,name=safety_heat,json=safetyHeat,proto3" json:"safety_heat,omitempty"`
+	Degraded             bool                   `protobuf:"varint,8,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PublisherCeiling) Reset() {
+	*x = PublisherCeiling{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublisherCeiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublisherCeiling) ProtoMessage() {}
+
+func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublisherCeiling.ProtoReflect.Descriptor instead.
+func (*PublisherCeiling) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PublisherCeiling) GetPublisherIncarnation() uint64 {
+	if x != nil {
+		return x.PublisherIncarnation
 	}
 	return 0
+}
+
+func (x *PublisherCeiling) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetValidUntil() int64 {
+	if x != nil {
+		return x.ValidUntil
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetPowerLimit() int64 {
+	if x != nil {
+		return x.PowerLimit
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetHeatLimit() int64 {
+	if x != nil {
+		return x.HeatLimit
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetSafetyPower() int64 {
+	if x != nil {
+		return x.SafetyPower
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetSafetyHeat() int64 {
+	if x != nil {
+		return x.SafetyHeat
+	}
+	return 0
+}
+
+func (x *PublisherCeiling) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
+	}
+	return false
 }
 
 // LimitStep holds from start until the next step.
@@ -3999,7 +4100,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4112,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4125,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4080,7 +4181,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4193,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4206,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4214,7 +4315,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4327,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4340,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4293,7 +4394,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4406,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4419,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Quota) GetTenant() string {
@@ -4405,7 +4506,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4518,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4531,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Setting) GetKey() string {
@@ -4468,7 +4569,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4581,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4594,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4894,7 +4995,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
 	"sensorLost\x12,\n" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
-	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailableJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\xe6\a\n" +
+	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailableJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -4924,13 +5025,27 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12extra_safety_power\x18< \x01(\x03R\x10extraSafetyPower\x12*\n" +
 	"\x11extra_safety_heat\x18= \x01(\x03R\x0fextraSafetyHeat\x12J\n" +
 	"\x11former_publishers\x18F \x03(\v2\x1d.umbra.ledger.FormerPublisherR\x10formerPublishers\x12\x19\n" +
-	"\bbound_at\x18G \x01(\x03R\aboundAt\x12!\n" +
-	"\fpublished_at\x18H \x01(\x03R\vpublishedAt\x12L\n" +
+	"\bbound_at\x18G \x01(\x03R\aboundAt\x12@\n" +
+	"\vown_ceiling\x18\x84\x02 \x01(\v2\x1e.umbra.ledger.PublisherCeilingR\n" +
+	"ownCeiling\x12L\n" +
 	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\x12A\n" +
-	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStepJ\x04\b4\x105\"=\n" +
+	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStepJ\x04\b4\x105J\x04\bH\x10I\"f\n" +
 	"\x0fFormerPublisher\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenure\x18\x02 \x01(\x03R\x06tenure\"K\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
+	"\aceiling\x18\x84\x02 \x01(\v2\x1e.umbra.ledger.PublisherCeilingR\aceilingJ\x04\b\x02\x10\x03\"\xa4\x02\n" +
+	"\x10PublisherCeiling\x123\n" +
+	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vvalid_until\x18\x03 \x01(\x03R\n" +
+	"validUntil\x12\x1f\n" +
+	"\vpower_limit\x18\x04 \x01(\x03R\n" +
+	"powerLimit\x12\x1d\n" +
+	"\n" +
+	"heat_limit\x18\x05 \x01(\x03R\theatLimit\x12!\n" +
+	"\fsafety_power\x18\x06 \x01(\x03R\vsafetyPower\x12\x1f\n" +
+	"\vsafety_heat\x18\a \x01(\x03R\n" +
+	"safetyHeat\x12\x1a\n" +
+	"\bdegraded\x18\b \x01(\bR\bdegraded\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
@@ -5014,7 +5129,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -5052,56 +5167,57 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Agent)(nil),             // 33: umbra.ledger.Agent
 	(*Telemetry)(nil),         // 34: umbra.ledger.Telemetry
 	(*FormerPublisher)(nil),   // 35: umbra.ledger.FormerPublisher
-	(*LimitStep)(nil),         // 36: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 37: umbra.ledger.Policy
-	(*Expiry)(nil),            // 38: umbra.ledger.Expiry
-	(*Quota)(nil),             // 39: umbra.ledger.Quota
-	(*Setting)(nil),           // 40: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
-	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 43: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 44: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 45: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 46: umbra.v1.ArrayElement
-	(*Segment)(nil),           // 47: umbra.ledger.Segment
-	(Phase)(0),                // 48: umbra.ledger.Phase
-	(*Eviction)(nil),          // 49: umbra.ledger.Eviction
-	(Rank)(0),                 // 50: umbra.ledger.Rank
-	(*Lease)(nil),             // 51: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 52: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 53: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 54: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 55: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 56: umbra.v1.Output
+	(*PublisherCeiling)(nil),  // 36: umbra.ledger.PublisherCeiling
+	(*LimitStep)(nil),         // 37: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 38: umbra.ledger.Policy
+	(*Expiry)(nil),            // 39: umbra.ledger.Expiry
+	(*Quota)(nil),             // 40: umbra.ledger.Quota
+	(*Setting)(nil),           // 41: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 42: umbra.ledger.AuditRecord
+	nil,                       // 43: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 44: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
+	(*Segment)(nil),           // 48: umbra.ledger.Segment
+	(Phase)(0),                // 49: umbra.ledger.Phase
+	(*Eviction)(nil),          // 50: umbra.ledger.Eviction
+	(Rank)(0),                 // 51: umbra.ledger.Rank
+	(*Lease)(nil),             // 52: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 53: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 54: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 55: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 56: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 57: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
 	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	39, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	37, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	40, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	41, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	38, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	42, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
 	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
 	8,  // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	43, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	42, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	44, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	43, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	44, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	45, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	46, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	10, // 15: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	6,  // 16: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	46, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	47, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 18: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	43, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	44, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	7,  // 20: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
 	7,  // 21: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
 	0,  // 22: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 23: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 24: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
 	21, // 25: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	47, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	48, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
 	24, // 27: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
 	25, // 28: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
 	20, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
@@ -5111,23 +5227,23 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	14, // 33: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	13, // 34: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
 	21, // 35: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
-	48, // 36: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	49, // 37: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	50, // 38: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	51, // 39: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	49, // 36: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	50, // 37: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	51, // 38: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	52, // 39: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
 	24, // 40: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
 	23, // 41: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	52, // 42: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	53, // 43: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	54, // 44: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	53, // 42: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	54, // 43: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	55, // 44: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
 	22, // 45: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
 	14, // 46: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	55, // 47: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	56, // 47: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
 	18, // 48: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
 	23, // 49: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	56, // 50: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	47, // 51: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	53, // 52: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	57, // 50: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	48, // 51: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	54, // 52: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
 	23, // 53: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
 	28, // 54: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
 	27, // 55: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
@@ -5137,7 +5253,7 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	33, // 59: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
 	3,  // 60: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
 	34, // 61: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	36, // 62: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	37, // 62: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
 	2,  // 63: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
 	30, // 64: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
 	31, // 65: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
@@ -5145,16 +5261,18 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	33, // 67: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
 	19, // 68: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
 	35, // 69: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 70: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	36, // 71: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 72: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	39, // 73: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	39, // 74: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	36, // 70: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	37, // 71: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 72: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	36, // 73: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	40, // 74: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	40, // 75: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	40, // 76: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5170,7 +5288,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,89 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// publishTelemetry commits each publication, together with the shedding that it
+// forces, in a transaction of its own. It drops those that are not the cell's newest.
+func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
+	result, hasNewCells := &ledgerpb.Result{}, false
+	for _, publication := range command.Publications {
+		var previous *ledgerpb.Cell
+		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
+		if cell != nil {
+			previous = cell.Record
+		} else if previous, isRetired = p.state.NewCellRecord(publication.Cell, publication.Platform); !isRetired && command.SkipsNewCells {
+			hasNewCells = true
+			continue
+		}
+		record, refusal := applyPublication(now, previous, publication)
+		if refusal != nil && !isRetired {
+			result = refusal
+		}
+		if record == nil {
+			continue
+		}
+		if isRetired {
+			transaction := p.committer.NewTransaction(now)
+			transaction.Settings = []*ledgerpb.Setting{ledger.NewRetirementMarker(transaction, record)}
+			result = p.committer.CommitResult(transaction, result)
+		} else if err := p.commitLimits(now, cell, record); err != nil {
+			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+		}
+	}
+	result.HasNewCells = hasNewCells
+	return result
+}
+
+// applyPublication returns the record that follows previous, or nil if publication changes nothing.
+// It returns both a record and a refusal if the cell's publisher names another platform: the cell
+// may sense a cut in such an entry, so it lowers the limits, but it never raises or prolongs them.
+func applyPublication(now int64, previous *ledgerpb.Cell, publication *ledgerpb.Publication) (record *ledgerpb.Cell, refusal *ledgerpb.Result) {
+	bound, refusal := bindPublication(now, previous.Telemetry, publication)
+	hasWrongPlatform := previous.Platform != publication.Platform
+	if hasWrongPlatform {
+		refusal = commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q", previous.Name, previous.Platform, publication.Platform)
+		if previous.Telemetry == nil || previous.Telemetry.Publisher != publication.Telemetry.Publisher {
+			return nil, refusal
+		}
+	}
+	if bound == nil {
+		return nil, refusal
+	}
+	keepOmittedValues(bound.Telemetry, previous.Telemetry)
+	telemetry := withDefaultRatings(bound, previous.Telemetry)
+	telemetry = addExtraSafety(telemetry, previous.Telemetry)
+	telemetry = addLowestPastStep(now, telemetry, bound.Forecast)
+	telemetry = addContradictedForecast(now, telemetry, bound.Forecast, previous)
+	record = lifecycle.CopyCell(previous)
+	record.Telemetry, record.TelemetryStale = advanceObservation(now, telemetry, bound.Forecast, previous.Limits), false
+	record.Limits = delayLoweredRises(convertForecast(now, record.Telemetry, bound.Forecast), previous.Limits)
+	if hasWrongPlatform {
+		keepOnlyCuts(now, record, previous)
+	}
+	applyFormerPublishers(now, record, previous)
+	return record, refusal
+}
+
+// keepOnlyCuts makes record at least as strict as previous. It also keeps the sequence of that, so a corrected entry may repeat its own.
+func keepOnlyCuts(now int64, record, previous *ledgerpb.Cell) {
+	applyCeiling(record, computeCeiling(now, previous))
+	telemetry, last := record.Telemetry, previous.Telemetry
+	telemetry.HandoverCount, telemetry.PublisherIncarnation, telemetry.Sequence = last.HandoverCount, last.PublisherIncarnation, last.Sequence
+	telemetry.ValidUntil, record.TelemetryStale = min(telemetry.ValidUntil, last.ValidUntil), previous.TelemetryStale
+}
+
+// keepOmittedValues copies from previous, which may be nil, each value of telemetry whose omission would give
+// jobs more. The API cannot tell 0 from an omitted field or a JSON null, which is how a failed reading is encoded.
+func keepOmittedValues(telemetry, previous *ledgerpb.Telemetry) {
+	telemetry.SafetyPower = cmp.Or(telemetry.SafetyPower, previous.GetSafetyPower())
+	telemetry.SafetyHeat = cmp.Or(telemetry.SafetyHeat, previous.GetSafetyHeat())
+	telemetry.TransferHeat = cmp.Or(telemetry.TransferHeat, previous.GetTransferHeat())
+	telemetry.BackplaneBytesPerSecond = cmp.Or(telemetry.BackplaneBytesPerSecond, previous.GetBackplaneBytesPerSecond())
+}
