@@ -62,6 +62,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Identities, tokens and the directory | [identity-and-directory](identity-and-directory.md) | `cluster` | Current |
 | Environment values are encrypted | [sealed-values](sealed-values.md) | `cluster/seal` | Current |
 | New records wait until every server is upgraded | [upgrade-gate](upgrade-gate.md) | `cluster/directory`, `server` | Current |
+| A quota across shards is a bounded counter | [bounded-counter](bounded-counter.md) | `planner/quota` | Current |
 | Routing among shards | [sharding](sharding.md) | `server` | Current |
 | Refusing requests cheaply | [overload](overload.md) | `server` | Current; the gate is now a pool of [admission](admission.md) |
 | The bounds on calls, and a quiet tenant beside a flood | [admission](admission.md) | `base/admission`, `shard` | Current |

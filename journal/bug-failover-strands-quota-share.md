@@ -13,3 +13,5 @@
 **Test.** `server.TestNewLeaderRecoversTheShareInTransitToADeadShard`.
 
 **Open.** That test failed under load when another shard's leader took over the shares while shard 0 restarted. Shard 0 then discards every bound, since that leader may have raised the dead shard's share. A fix of this case, `two-outages-strand-quota-share`, was not reached. `quota.TestShareInTransitToADeadShardReturnsAfterAnOutageOfShardZero` shows it.
+
+The [bounded counter](bounded-counter.md) has since replaced the bounds. A gift to a shard that is down waits for it, by rule.

@@ -260,6 +260,7 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 		cell.taskIDs.Add(task.Id)
 	})
 	s.replaceTaskStorage(old, task)
+	s.replaceTaskQuota(old, task)
 	switch {
 	case task != nil:
 		s.tasks.put(task)
@@ -271,6 +272,7 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 	old, object := replacement.Old, replacement.New
 	s.replaceObjectStorage(old, object)
+	s.replaceObjectQuota(old, object)
 	for _, replica := range old.GetReplicas() {
 		cell := s.cells.Get(replica.Cell)
 		cell.countReplica(old, replica, -1)

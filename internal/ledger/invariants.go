@@ -122,7 +122,7 @@ func (s *State) checkTotals(change *Change) error {
 			return err
 		}
 	}
-	return nil
+	return s.checkQuotas(change)
 }
 
 func checkCellBudget(cell *Cell, now int64) error {

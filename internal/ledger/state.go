@@ -42,6 +42,8 @@ type State struct {
 	quotas       map[string]*ledgerpb.Quota
 	settings     btree.Map[string, *ledgerpb.Setting]
 	policy       *ledgerpb.Policy
+	// heldQuotas has the tenants with a live task or an artifact.
+	heldQuotas hashindex.Names[QuotaAmount]
 
 	changes      arena.Arena[Change]
 	transactions arena.Arena[transactionBlock]
@@ -131,7 +133,7 @@ func (s *State) CellCount() int { return s.cells.Count() }
 // Cells yields the cells in order of name, from the first whose name is at least from.
 func (s *State) Cells(from string) iter.Seq[*Cell] { return ascendValues(&s.sortedCells, from) }
 
-// Quota returns the tenant's own quota, or nil.
+// Quota returns the tenant's record, or nil.
 func (s *State) Quota(tenant string) *ledgerpb.Quota { return s.quotas[tenant] }
 
 // Setting returns the directory entry with the given key, or nil.

@@ -84,6 +84,11 @@ func (s *State) LoadStored(records StoredRecords, runAll func(...func())) *Chang
 	parts := []func(){
 		func() { s.tasks.insertByID(records) },
 		func() { s.tasks.insertByRequest(records.Tasks) },
+		func() {
+			for _, task := range records.Tasks {
+				s.replaceTaskQuota(nil, task)
+			}
+		},
 	}
 	for partition := range uint64(cellPartitionCount) {
 		parts = append(parts, func() { s.addToCells(records.Tasks, partition) })

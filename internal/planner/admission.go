@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -84,16 +85,6 @@ func checkPins(now, deadline int64) *ledgerpb.Result {
 		return nil
 	}
 	return commit.Refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
-}
-
-// checkLiveTasks returns the refusal of one more live task of owner, or nil.
-func (p *Planner) checkLiveTasks(owner *tenant) *ledgerpb.Result {
-	if limit := max(0, owner.limits.liveTasks); owner.countQuotaTasks() >= limit {
-		p.noteShortfall(owner.name, shortfall{taskCount: 1})
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
-			owner.name, owner.liveTasks, owner.countQuotaTasks(), limit)
-	}
-	return nil
 }
 
 // forwardTask commits a pointer to the shard that decides the request.
@@ -214,8 +205,7 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	if p.state.Quota(task.Tenant) == nil && p.state.Policy().DefaultQuota == nil {
 		return lifecycle.Cause{}, false
 	}
-	total := p.getTotalQuota(task.Tenant)
-	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.findExcess(task, &tenant{})
+	return quota.DescribeExcess(ledger.GetQuotaDemand(task), p.getTenant(task.Tenant).quota.Total)
 }
 
 // findExpiryCause returns what keeps a task that has expired from running. That of its last decision may have ended since.

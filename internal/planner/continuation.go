@@ -95,7 +95,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	}
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
-	if owner.limits.reservedWork > 0 && isExtended {
+	if owner.quota.Total[ledger.QuotaWork] != ledger.UnlimitedQuota && isExtended {
 		p.trimPadding(now, task, &demand)
 	}
 	profile, found := p.fitProfile(now, task, cell, &demand)

@@ -232,8 +232,9 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 
 // getQuotaWatts returns the power that the tenant's tasks hold while task waits for its quota.
 func (p *Planner) getQuotaWatts(task *ledgerpb.Task, owner *tenant) int64 {
-	if cause, _ := p.checkQuota(task, owner); cause.Resource == umbrav1.Resource_RESOURCE_POWER && owner.limits.runningPower > 0 {
-		return toWatts(owner.limits.runningPower)
+	share := owner.quota.Share[ledger.QuotaPower]
+	if cause, _ := p.checkQuota(task, owner); cause.Resource == umbrav1.Resource_RESOURCE_POWER && share != ledger.UnlimitedQuota {
+		return toWatts(max(1, share))
 	}
 	return owner.reservationEnds.Power
 }

@@ -14,7 +14,7 @@ func TestShortestExtensionStaysWithinTheEnergyQuota(t *testing.T) {
 	s.submit("endless", 1000, second/2, hour, mayOverrun)
 	for range 60 {
 		s.advanceEndless("endless", 50)
-		held, _ := s.planner.MeasureTenant("default")
+		held := s.getHeldQuota()
 		expectEqual(t, "excess work", max(0, held.ReservedWork-quotaWork), 0)
 	}
 	s.expectFirstInstanceRunning("endless")

@@ -109,7 +109,7 @@ func TestMemoryOfSpecsIsProportionalToTheQuota(t *testing.T) {
 			}
 		})
 
-		if byteCount := (measureHeap() - startBytes) / s.planner.getTenant("default").countQuotaTasks(); byteCount > 4096 {
+		if byteCount := (measureHeap() - startBytes) / s.getHeldQuota().LiveTasks; byteCount > 4096 {
 			t.Errorf("with many %s, each task of the quota takes %d bytes, expected at most 4096", name, byteCount)
 		}
 	}

@@ -69,7 +69,7 @@ func TestJobThatLostItsOverrunWaitsForQuotaWithoutAPriority(t *testing.T) {
 
 	s.submit("waiter", 800, minute, hour)
 
-	if waiters := s.planner.ListQuotaWaiters("default"); len(waiters) != 1 || waiters[0].Priority != 0 {
+	if waiters := s.reportQuota().Waiters; len(waiters) != 1 || waiters[0].Priority != 0 {
 		t.Errorf("waiters = %v, expected one without a priority", waiters)
 	}
 }

@@ -62,16 +62,15 @@ func mayExtendReservation(task *ledgerpb.Task) bool {
 // If that is less than minQuotaExtension, it returns false and leaves an extension for which the task must wait.
 func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) bool {
 	owner, spec := p.getTenant(task.Tenant), task.Spec
-	if owner.limits.reservedWork == 0 {
+	limit := owner.quota.Total[ledger.QuotaWork]
+	if limit == ledger.UnlimitedQuota {
 		return true
 	}
-	limit := p.getHeldLimits(owner).reservedWork
-	freeWork := limit/1000 - owner.reservedWork
-	if old := p.state.Task(task.Id); holdsReservation(old) {
-		freeWork += computeQuotaWork(old)
-	}
+	// Within the total, the job may reuse what it holds, also beyond the share.
+	freeWork := max(owner.quota.GetFree(getQuotaPriority(task))[ledger.QuotaWork], min(0, limit-owner.quota.GetHeld()[ledger.QuotaWork]))
+	freeWork += ledger.GetReservedQuota(p.state.Task(task.Id))[ledger.QuotaWork]
 	extension, maxTime := ledger.ComputeTotalWork(task)/spec.Power-runTime, 1000*max(0, freeWork)/spec.Power
-	minTime := min(extension, minQuotaExtension, max(1, limit/spec.Power))
+	minTime := min(extension, minQuotaExtension, max(1, 1000*limit/spec.Power))
 	if maxTime < extension {
 		task.ExtraWork = spec.Power * (runTime + max(minTime, maxTime) - spec.Duration)
 	}
@@ -102,7 +101,7 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 	}
 	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	if holder := p.state.Task(task.Id); holdsReservation(holder) {
-		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, toMicrojoules(computeQuotaWork(holder)), 0))
+		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, 1000*ledger.GetQuotaDemand(holder)[ledger.QuotaWork], 0))
 	}
 	return result
 }
@@ -166,8 +165,8 @@ func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 func (p *Planner) mustOfferQuota(task *ledgerpb.Task) bool {
 	owner := p.getTenant(task.Tenant)
 	if holdsReservation(task) {
-		// A share below the held power means that a task of another shard waits.
-		isWithheld := p.state.Policy().ShardCount > 1 && owner.limits.runningPower > 0 && p.getHeldLimits(owner).runningPower > owner.limits.runningPower
+		// A ceiling below the held power means that a task of another shard waits.
+		isWithheld := p.state.Policy().ShardCount > 1 && owner.quota.IsLimited() && owner.quota.GetFree(overrunPriority)[ledger.QuotaPower] < 0
 		return owner.hasQuotaWaiters() || isWithheld
 	}
 	// A promoted waiter has yet to search for a cell.

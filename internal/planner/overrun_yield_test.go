@@ -47,16 +47,15 @@ func TestOverrunningJobYieldsQuotaToAWaiterOfAnotherPlatform(t *testing.T) {
 
 func TestOverrunningJobYieldsAWithheldShare(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.setPolicy(&pb.Policy{ShardCount: 2})
-	s.setQuota(newPowerShare(1000))
+	s.setPowerShare(1000)
 	s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, asBatch, onPlatform("p0"))
 	s.advanceEndless("job", 4*second)
 
-	s.setQuota(newPowerShare(200))
+	s.setPowerShare(200)
 	s.advanceEndless("job", 10*second)
 	expectEqual(t, "holds a reservation above the share", holdsReservation(s.tasks["job"]), false)
 
-	s.setQuota(newPowerShare(1000))
+	s.setPowerShare(1000)
 	s.advanceEndless("job", 2*second)
 	expectEqual(t, "holds a reservation within the share", holdsReservation(s.tasks["job"]), true)
 }
@@ -75,20 +74,19 @@ func TestOverrunningJobThatForbidsSuspensionYieldsQuota(t *testing.T) {
 
 func TestSuspendedOverrunAsksOtherShardsForQuota(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.setPolicy(&pb.Policy{ShardCount: 2})
-	s.setQuota(newPowerShare(1000))
+	s.setPowerShare(1000)
 	s.submit("job", 800, 2*second, hour, mayOverrun, asCrashSafeProgram, onPlatform("p0"))
-	s.setQuota(newPowerShare(750))
+	s.setPowerShare(750)
 	s.advanceEndless("job", 5*minute)
-	if waiters := s.planner.ListQuotaWaiters("default"); len(waiters) != 1 || waiters[0].Power != 800*watt || waiters[0].Priority != 0 {
+	if waiters := s.reportQuota().Waiters; len(waiters) != 1 || waiters[0].Amount.Amounts[0] != 800*watt || waiters[0].Priority != 0 {
 		t.Errorf("waiters = %v, expected 800 W without a priority", waiters)
 	}
 
-	s.setQuota(newPowerShare(800))
+	s.setPowerShare(800)
 	s.advanceEndless("job", 200)
 
 	expectEqual(t, "holds a reservation", holdsReservation(s.tasks["job"]), true)
-	expectEqual(t, "waiter count", len(s.planner.ListQuotaWaiters("default")), 0)
+	expectEqual(t, "waiter count", len(s.reportQuota().Waiters), 0)
 }
 
 func TestStopReserveLeavesTheNextTaskLikely(t *testing.T) {

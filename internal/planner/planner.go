@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
+	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -44,7 +45,7 @@ type Planner struct {
 	cancellations *cancellation.Manager
 	fleet         fleet
 	tenants       tenantIndex
-	shortfalls    shortfallIndex
+	shortfalls    quota.Shortfalls
 	lastTickTime  int64
 	backlog       backlog
 	margins       margins
@@ -200,6 +201,7 @@ func (p *Planner) BecomeLeader(now int64) {
 	p.liveness.BecomeLeader(p.leaderSince)
 	p.migrations.BecomeLeader()
 	p.cancellations.BecomeLeader()
+	p.noteUnbalancedShares(p.state.ListTenants())
 }
 
 // SetFullTenants replaces the set of tenants that have reached the history limit, and so get no new task.
@@ -243,7 +245,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 		return p.publishTelemetry(now, kind.Publish)
 	case *ledgerpb.Command_SetPolicy:
 		return p.setPolicy(now, kind.SetPolicy, command.ReadSequence)
-	case *ledgerpb.Command_SetQuota:
+	case *ledgerpb.Command_SetQuota, *ledgerpb.Command_SyncQuota, *ledgerpb.Command_GiveQuota:
 		return p.changeQuota(now, command)
 	case *ledgerpb.Command_PutSettings:
 		return p.putSettings(now, kind.PutSettings)

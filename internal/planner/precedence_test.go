@@ -114,7 +114,7 @@ func TestExtensionsStayWithinTheEnergyQuota(t *testing.T) {
 		s.submit("endless", 1000, second, hour, option)
 		for range 60 {
 			s.advanceEndless("endless", second)
-			if held, _ := s.planner.MeasureTenant("default"); held.ReservedWork > quotaWork {
+			if held := s.getHeldQuota(); held.ReservedWork > quotaWork {
 				t.Fatalf("reserved work = %d, expected at most %d", held.ReservedWork, quotaWork)
 			}
 			if remainingTime := lifecycle.GetReservationEnd(s.tasks["endless"]) - s.now; remainingTime > 4*second+lifecycle.ProfilePadding {

@@ -167,7 +167,7 @@ func describeIndexes(p *Planner) string {
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)
-		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.reservedWork, owner.startedBatch, owner.reservationEnds, owner.limits))
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.reserved, owner.started, owner.critical, owner.quota.GetHeld(), owner.startedBatch, owner.reservationEnds, owner.quota.Share))
 		if owner.quotaHolders != nil {
 			lines = append(lines, fmt.Sprint("quota holders ", name, owner.quotaHolders.Items()))
 		}

@@ -370,7 +370,7 @@ func (p *Planner) promoteWaiters(now int64) {
 func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 	// These assume that each promoted waiter gets a reservation.
 	var promotedLoad timeline.Load
-	var promotedWork int64
+	var promotedQuota ledger.QuotaAmount
 	var backfill quotaBackfill
 	for w := backfill.getNextWaiter(owner); w != nil; w = backfill.getNextWaiter(owner) {
 		if !p.committer.IsWithinCostLimit() {
@@ -382,7 +382,7 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 			continue
 		}
 		usage.reserved = usage.reserved.Plus(promotedLoad)
-		usage.reservedWork += promotedWork
+		usage.promotedQuota = promotedQuota
 		target := p.findTier(task, &usage)
 		if target >= w.tier && w.tier != tierOverQuota && !backfill.isBySize {
 			break
@@ -408,7 +408,7 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 		}
 		p.setTier(w, task, target, w.isSelected)
 		promotedLoad = promotedLoad.Plus(getShareLoad(task.Spec))
-		promotedWork += computeQuotaWork(task)
+		promotedQuota = promotedQuota.Plus(ledger.GetQuotaDemand(task))
 	}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -95,11 +96,9 @@ func (b *quotaBackfill) estimateFirstStart(now int64, owner *tenant) int64 {
 	}
 	holders := owner.quotaHolders.Items()
 	slices.SortStableFunc(holders, func(a, b quotaHolder) int { return cmp.Compare(b.end, a.end) })
-	var usage tenant
+	free := owner.quota.GetFree(getQuotaPriority(b.first)).Plus(owner.quota.GetHeld())
 	for _, holder := range holders {
-		usage.reserved.Power += holder.power
-		usage.reservedWork += holder.work
-		if _, isExceeded := owner.limits.findExcess(b.first, &usage); isExceeded {
+		if free = free.Minus(holder.getAmount()); !ledger.GetQuotaDemand(b.first).FitsIn(free) {
 			return holder.end
 		}
 	}

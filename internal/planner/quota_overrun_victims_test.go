@@ -83,7 +83,7 @@ func TestReclaimOfOverrunsSparesOtherJobs(t *testing.T) {
 	s := newShardWithOverrun(t, 10*second)
 	s.submit("batch", 200, hour, 2*hour, asBatch)
 
-	s.execute(&pb.Command{ReclaimTo: newPowerShare(1), ReclaimsOnlyOverruns: true, Kind: &pb.Command_SetQuota{SetQuota: newPowerShare(1)}})
+	s.giveQuota(&pb.GiveQuotaCommand{Reclaim: &pb.QuotaReclaim{}, Ceilings: []*pb.QuotaCeiling{{}}})
 
 	expectEqual(t, "power of the overrunning job", s.sumPower("job"), 0)
 	expectEqual(t, "power of the batch job", s.sumPower("batch"), 200)
@@ -126,7 +126,7 @@ func TestOverrunKeepsItsQuotaUntilTheWindowOfTheWaiterIsNear(t *testing.T) {
 			s.advanceEndless("job", 10*minute-10*second)
 			expectEqual(t, "move", s.tasks["job"].Move, nil)
 			expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
-			expectEqual(t, "has_placement", s.planner.ListQuotaWaiters("default")[0].HasPlacement, false)
+			expectEqual(t, "has_placement", s.reportQuota().Waiters[0].HasPlacement, false)
 
 			s.advanceEndless("job", 7*second)
 			s.expectSave("job")

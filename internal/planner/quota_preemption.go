@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 )
 
 // A tenant's quota goes to its tasks by priority. A task gets none while one of a higher
@@ -27,13 +28,17 @@ type quotaHolder struct {
 	startedAt, end, power, work int64
 }
 
+func (a quotaHolder) getAmount() ledger.QuotaAmount {
+	return ledger.QuotaAmount{ledger.QuotaPower: a.power, ledger.QuotaWork: a.work}
+}
+
 // precedes orders holders from the best victim, which within one order is the one that started last.
 func (a quotaHolder) precedes(b quotaHolder) bool {
 	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.startedAt, a.startedAt), cmp.Compare(b.id, a.id)) < 0
 }
 
 // overrunPriority is the priority of an overrunning job in its tenant's quota.
-const overrunPriority = umbrav1.Priority_PRIORITY_UNSPECIFIED
+const overrunPriority = quota.OverrunPriority
 
 // getQuotaPriority returns the priority with which the task waits for its tenant's quota, and holds it.
 func getQuotaPriority(task *ledgerpb.Task) umbrav1.Priority {
@@ -77,7 +82,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
 		return
 	}
-	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, computeQuotaWork(task)}
+	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork]}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
 	} else {
@@ -88,7 +93,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 // resetQuotaHolders creates or drops owner.quotaHolders, which only a tenant with a hard
 // quota pays for. It reports whether the tenant has reservations that the new index lacks.
 func (p *Planner) resetQuotaHolders(owner *tenant) bool {
-	if limits := owner.limits; limits.runningPower == 0 && limits.reservedWork == 0 {
+	if !owner.quota.IsLimited() {
 		owner.quotaHolders = nil
 	} else if owner.quotaHolders == nil {
 		owner.quotaHolders = btree.NewBTreeGOptions(quotaHolder.precedes, btree.Options{NoLocks: true})
@@ -119,14 +124,6 @@ func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
 	return ledger.IsStarted(task) || task.StartedAt != 0 && !ledger.IsOverrunning(task) && task.Decision.GetReason() != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 }
 
-// getHeldLimits returns the tenant's share, raised to what it holds within its total. No other shard gets that part before it is free.
-func (p *Planner) getHeldLimits(owner *tenant) quota {
-	limits, total := owner.limits, p.getTotalQuota(owner.name)
-	limits.runningPower = max(limits.runningPower, min(owner.reserved.Power, total.RunningPower))
-	limits.reservedWork = max(limits.reservedWork, min(toMicrojoules(owner.reservedWork), total.ReservedWork))
-	return limits
-}
-
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
 // of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
 func (p *Planner) mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
@@ -143,29 +140,24 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	if owner.quotaHolders == nil || !isCritical && !owner.hasOverrunningHolder() || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
-	// What the shard holds beyond its share is withheld for a waiter of another shard, which only a critical task overtakes.
-	limits, usage := owner.limits, *owner
-	if isCritical {
-		limits = p.getHeldLimits(owner)
-	}
+	var heldChange ledger.QuotaAmount
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
-	blockingCause, isExceeded := limits.findExcess(task, &usage)
+	blockingCause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
 		if !isCritical && !candidate.isOverrunning() {
 			return false
 		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
-		usage.reserved.Power -= candidate.power
-		usage.reservedWork -= candidate.work
-		blockingCause, isExceeded = limits.findExcess(task, &usage)
+		heldChange = heldChange.Minus(candidate.getAmount())
+		blockingCause, isExceeded = owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
 		return isExceeded && len(victimIDs) < maxQuotaVictims
 	})
 	p.committer.AddCost(int64(len(victimIDs) / 4))
 	if isExceeded {
 		return quotaYield{}
 	}
-	if waitEnd := p.computeShareWaitEnd(now, task, limits); now < waitEnd {
+	if waitEnd := p.computeShareWaitEnd(now, task, owner); now < waitEnd {
 		return quotaYield{waitEnd: waitEnd}
 	}
 	var holders []*ledgerpb.Task
@@ -193,7 +185,7 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 	task := lifecycle.CopyTask(old)
 	requested := task.Spec.Power
 	if blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
-		requested = 1000 * computeQuotaWork(task)
+		requested = 1000 * ledger.GetQuotaDemand(task)[ledger.QuotaWork]
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
 	lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, now))

@@ -9,15 +9,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-func newPowerShare(shareWatts int64) *pb.Quota {
-	return &pb.Quota{Tenant: "default", RunningPower: shareWatts * watt, Total: &pb.Quota{RunningPower: 1500 * watt}}
-}
-
-func (s *testShard) reclaimShare(shareWatts, slack int64) {
-	s.Helper()
-	s.execute(&pb.Command{ReclaimTo: newPowerShare(shareWatts), ReclaimSlack: slack, Kind: &pb.Command_SetQuota{SetQuota: newPowerShare(shareWatts)}})
-}
-
 func TestClaimOfAnotherShardWaitsForASave(t *testing.T) {
 	for name, endWait := range map[string]func(*testShard){
 		"save":      func(s *testShard) { s.handOff("job", 4*second) },
@@ -66,14 +57,13 @@ func TestCriticalTaskWaitsForTheUnusedQuotaOfOtherShards(t *testing.T) {
 		endWait       func(*testShard)
 		expectedWatts int64
 	}{
-		"larger share": {func(s *testShard) { s.setQuota(newPowerShare(900)) }, 400},
-		"full quota":   {func(s *testShard) { s.reclaimShare(700, hour); s.advance(second / 2) }, 0},
+		"larger share": {func(s *testShard) { s.setPowerShare(900) }, 400},
+		"full quota":   {func(s *testShard) { s.reclaimShare(200, hour); s.advance(second / 2) }, 0},
 		"timeout":      {func(s *testShard) { s.advance(2 * second) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 1, 1)
-			s.setPolicy(&pb.Policy{ShardCount: 2})
-			s.setQuota(newPowerShare(700))
+			s.setPowerShare(700)
 			s.submit("job", 400, 10*minute, hour, withoutSuspension)
 			s.submit("critical", 500, minute, hour, asCritical)
 			s.advance(second)
@@ -125,13 +115,4 @@ func TestExtensionWithoutEnergyQuotaStopsAJobThatForbidsSuspension(t *testing.T)
 			s.expectStatus("job", pb.Status_STATUS_STARTED)
 		})
 	}
-}
-
-func TestSaveToBeginsASaveAndDropsNoJob(t *testing.T) {
-	s := newShardWithQuotaHolder(t)
-	for _, slack := range []int64{0, hour} {
-		s.execute(&pb.Command{SaveTo: newPowerShare(500), ReclaimSlack: slack, Kind: &pb.Command_SetQuota{SetQuota: newPowerShare(500)}})
-		s.expectStatus("job", pb.Status_STATUS_STARTED)
-	}
-	s.expectSave("job")
 }

@@ -7,26 +7,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
+// setPolicy replaces the policy, unless that was written after readSequence, which may be nil.
 func (p *Planner) setPolicy(now int64, policy *ledgerpb.Policy, readSequence *uint64) *ledgerpb.Result {
-	transaction := p.committer.NewTransaction(now)
-	transaction.Policy = proto.CloneOf(policy)
-	transaction.Policy.EpochFloor = max(policy.EpochFloor, p.state.Policy().EpochFloor)
-	return p.commitIfUnchanged(transaction, "revision/policy", readSequence)
-}
-
-// setQuota replaces a tenant's quota. A lower quota revokes no reservation; it binds the next ones.
-func (p *Planner) setQuota(now int64, quota *ledgerpb.Quota, readSequence *uint64) *ledgerpb.Result {
-	transaction := p.committer.NewTransaction(now)
-	transaction.Quotas = []*ledgerpb.Quota{quota}
-	return p.commitIfUnchanged(transaction, "revision/quota/"+quota.Tenant, readSequence)
-}
-
-// commitIfUnchanged commits transaction, unless the record that it replaces was written after
-// readSequence, which may be nil. The revision of the setting markerKey is that of the record.
-func (p *Planner) commitIfUnchanged(transaction *ledgerpb.Transaction, markerKey string, readSequence *uint64) *ledgerpb.Result {
+	// The revision of this setting is that of the policy.
+	const markerKey = "revision/policy"
 	if revision := p.state.Setting(markerKey).GetRevision(); readSequence != nil && revision > *readSequence {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "%q is %d, after read_sequence=%d", markerKey, revision, *readSequence)
 	}
+	transaction := p.committer.NewTransaction(now)
+	transaction.Policy = proto.CloneOf(policy)
+	transaction.Policy.EpochFloor = max(policy.EpochFloor, p.state.Policy().EpochFloor)
 	transaction.Settings = []*ledgerpb.Setting{{Key: markerKey, Value: []byte{1}, Revision: transaction.Sequence}}
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{})
 }

@@ -36,7 +36,7 @@ func (p *Planner) listResumableOverruns(now int64, owner *tenant) (tasks []*ledg
 	examinedCount := 0
 	owner.suspendedOverrunIDs.Scan(func(id uint64) bool {
 		task := p.state.Task(id)
-		if _, isExceeded := owner.limits.findExcess(task, owner); !isExceeded && p.isSuspendedOverrun(task) && task.PendingStop == nil &&
+		if _, isExceeded := owner.quota.FindExcess(task, overrunPriority, ledger.QuotaAmount{}); !isExceeded && p.isSuspendedOverrun(task) && task.PendingStop == nil &&
 			lifecycle.IsConnected(p.state, task.Cell) && getMinLoad(task.Spec).FitsIn(p.state.Cell(task.Cell).Timeline.At(now).Free()) {
 			tasks = append(tasks, task)
 		}

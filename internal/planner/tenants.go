@@ -11,7 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -19,10 +19,8 @@ import (
 type tenant struct {
 	name      string
 	weight    int64
-	limits    quota
+	quota     quota.Account
 	liveTasks int64
-	// specWeight is how many more tasks the large specs count as.
-	specWeight int64
 	// These sum getUsage. critical has only the critical tasks, and started leaves out the future reservations.
 	reserved, critical, started timeline.Load
 	// startedBatch is the part of started that is batch. queued sums the waiters in tierStandard and in tierBatch.
@@ -32,8 +30,8 @@ type tenant struct {
 	requestedPower int64
 	// reservationEnds sums the watts of the reservations, and their products with the ends, which may overflow.
 	reservationEnds fluid.Amount
-	// reservedWork is in millijoules, so that the sum cannot overflow.
-	reservedWork int64
+	// promotedQuota is zero, except in the copy in which promoteTenantWaiters counts the waiters that it has promoted.
+	promotedQuota ledger.QuotaAmount
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *demotedWaiters
 	isUnderShare bool
@@ -60,40 +58,13 @@ type tenantIndex struct {
 	largest [timeline.ResourceCount]*tenant
 }
 
-// quota is a tenant's quota with the defaults filled in. Zero is unlimited, or for criticalPower the share.
-type quota struct {
-	runningPower, reservedWork, criticalPower, weight, liveTasks int64
-}
-
-func (p *Planner) getQuota(name string) quota {
-	own, policy := p.state.Quota(name), p.state.Policy()
-	shared := policy.DefaultQuota
-	return quota{
-		runningPower:  cmp.Or(own.GetRunningPower(), ComputeEvenShare(shared.GetRunningPower(), policy)),
-		reservedWork:  cmp.Or(own.GetReservedWork(), ComputeEvenShare(shared.GetReservedWork(), policy)),
-		criticalPower: cmp.Or(own.GetCriticalPower(), ComputeEvenShare(shared.GetCriticalPower(), policy)),
-		weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
-		liveTasks:     cmp.Or(own.GetLiveTasks(), computeEvenTaskShare(policy)),
-	}
-}
-
-// countQuotaTasks returns what counts against the tenant's limit on live tasks.
-func (t *tenant) countQuotaTasks() int64 { return t.liveTasks + t.specWeight }
-
-// exceedsLimits reports whether the tenant holds more than this shard's share of a quota.
-func (t *tenant) exceedsLimits() bool {
-	exceeds := func(amount, limit int64) bool { return limit != 0 && amount > limit }
-	return exceeds(t.reserved.Power, t.limits.runningPower) || exceeds(t.reservedWork, t.limits.reservedWork/1000) ||
-		exceeds(t.critical.Power, t.limits.criticalPower) || exceeds(t.countQuotaTasks(), t.limits.liveTasks)
-}
-
 // getTenant returns the named tenant, which is not in the index if it has no live task.
 func (p *Planner) getTenant(name string) *tenant {
 	if owner := p.tenants.byName.Get(name); owner != nil {
 		return owner
 	}
-	limits := p.getQuota(name)
-	return &tenant{name: name, weight: limits.weight, limits: limits}
+	account := quota.NewAccount(p.state, name)
+	return &tenant{name: name, weight: account.Weight, quota: account}
 }
 
 // replaceTenantUsage observes the replacement of old by task, one of which may be nil.
@@ -104,20 +75,21 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		index.totalWeight += owner.weight
 		p.resetQuotaHolders(owner)
 	}
-	if old == nil || task == nil || old.Spec.Revision != task.Spec.Revision {
-		owner.specWeight += computeSpecWeight(task.GetSpec()) - computeSpecWeight(old.GetSpec())
-	}
-	power, slotCount, work := owner.reserved.Power, owner.reserved.Slots, owner.reservedWork
+	power, slotCount := owner.reserved.Power, owner.reserved.Slots
+	hasFreedWork := ledger.GetReservedQuota(task)[ledger.QuotaWork] < ledger.GetReservedQuota(old)[ledger.QuotaWork]
 	index.countTask(owner, old, -1)
 	index.countTask(owner, task, 1)
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
-	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || owner.reservedWork < work || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
+	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || hasFreedWork || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
 		index.markUnderShare(owner)
 	}
 	if task != nil {
 		index.updateLargest(owner)
+	}
+	if owner.critical.Power > owner.quota.Share[ledger.QuotaCriticalPower] {
+		p.noteShortfall(owner.name)
 	}
 	return owner
 }
@@ -153,7 +125,6 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		}
 	}
 	if holdsReservation(task) {
-		owner.reservedWork += sign * computeQuotaWork(task)
 		owner.countQuotaHolder(task, sign)
 	}
 	owner.countSuspendedOverrun(task, sign)
@@ -192,14 +163,7 @@ func getUsage(task *ledgerpb.Task) timeline.Load {
 }
 
 // holdsReservation reports whether the task has a reservation on its cell or on the target of its move.
-func holdsReservation(task *ledgerpb.Task) bool {
-	return len(task.Reservation) > 0 || len(task.Move.GetReservation()) > 0
-}
-
-// computeQuotaWork returns what the task adds to tenant.reservedWork while it holds a reservation.
-func computeQuotaWork(task *ledgerpb.Task) int64 {
-	return max(0, ledger.ComputeTotalWork(task)-task.WorkDone) / 1000
-}
+func holdsReservation(task *ledgerpb.Task) bool { return ledger.HoldsQuota(task) }
 
 func (t *tenantIndex) markUnderShare(owner *tenant) {
 	if owner.demoted != nil && !owner.isUnderShare {
@@ -215,8 +179,8 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 		names = append(names, cmp.Or(replacement.New, replacement.Old).Tenant)
 	}
 	if old, policy := change.Policy.Old, change.Policy.New; policy != nil {
-		if old.ShardCount != policy.ShardCount || !proto.Equal(old.DefaultQuota, policy.DefaultQuota) {
-			names = p.tenants.byName.List()
+		if old.ShardCount != policy.ShardCount || old.GetShardIndex() != policy.GetShardIndex() || !proto.Equal(old.DefaultQuota, policy.DefaultQuota) {
+			names = append(names, p.state.ListTenants()...)
 		}
 		for _, cell := range p.fleet.all.members {
 			p.fleet.markChanged(cell)
@@ -228,12 +192,8 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	isIndexIncomplete := false
 	for _, name := range names {
 		if owner := p.tenants.byName.Get(name); owner != nil {
-			owner.limits = p.getQuota(name)
-			if owner.exceedsLimits() {
-				// The other shards must give up as much of their shares.
-				p.noteShortfall(name, shortfall{})
-			}
-			weight := owner.limits.weight
+			owner.quota = quota.NewAccount(p.state, name)
+			weight := owner.quota.Weight
 			p.tenants.totalWeight += weight - owner.weight
 			owner.weight = weight
 			p.tenants.markUnderShare(owner)
@@ -243,6 +203,7 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	if isIndexIncomplete {
 		p.indexQuotaHolders()
 	}
+	p.noteUnbalancedShares(names)
 }
 
 // computeShare returns the share of the fleet's power that owner has when it
@@ -299,7 +260,7 @@ func (p *Planner) isWithinCriticalShare(task *ledgerpb.Task, owner, preemptor *t
 		return false
 	}
 	others := owner.critical.Minus(ownUsage)
-	if limit := owner.limits.criticalPower; limit != 0 {
+	if limit := owner.quota.Share[ledger.QuotaCriticalPower]; limit != ledger.UnlimitedQuota {
 		return others.Power == 0 || others.Power < limit
 	}
 	return !p.fleet.reachesShare(others, p.computeShare(owner, preemptor, minCriticalSharePercent))
@@ -345,33 +306,4 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 // reachesMinShare reports whether usage fills the share of owner in any resource.
 func (p *Planner) reachesMinShare(usage timeline.Load, owner, preemptor *tenant) bool {
 	return !usage.FitsIn(p.fleet.minShare) && p.fleet.reachesShare(usage, p.computeShare(owner, preemptor, minSharePercent))
-}
-
-// checkQuota returns the quota that a first reservation for the task would exceed, if any.
-func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
-	if holdsReservation(task) {
-		return lifecycle.Cause{}, false
-	}
-	cause, isExceeded := owner.limits.findExcess(task, owner)
-	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
-		cause, isExceeded = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0), true
-	}
-	if isExceeded {
-		p.noteShortfall(owner.name, shortfall{})
-		p.noteBlockedOverrun(task)
-	}
-	return cause, isExceeded
-}
-
-// findExcess returns the limit that the task would exceed on top of the usage of owner, if any.
-func (limits quota) findExcess(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
-	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
-	if available := limits.runningPower - owner.reserved.Power; limits.runningPower > 0 && task.Spec.Power > available {
-		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)), true
-	}
-	work := computeQuotaWork(task)
-	if available := limits.reservedWork/1000 - owner.reservedWork; limits.reservedWork > 0 && work > available {
-		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, 1000*work, 1000*max(0, available)), true
-	}
-	return lifecycle.Cause{}, false
 }

@@ -61,7 +61,8 @@ func TestRunningPowerQuotaBlocksOnlyItsTenant(t *testing.T) {
 
 func TestTaskAboveShardShareOfQuotaWaits(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 100 * watt, LiveTasks: 1, Total: &pb.Quota{RunningPower: 400 * watt}})
+	s.setPolicy(&pb.Policy{ShardCount: 4})
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 400 * watt, LiveTasks: 4})
 	s.submit("a", 300, minute, hour)
 
 	s.expectDecision("a", deferred, "QUOTA_EXCEEDED")
@@ -103,7 +104,7 @@ func TestBackloggedTenantsSharePowerByWeight(t *testing.T) {
 func TestLargeSpecsCountAsSeveralLiveTasks(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.setQuota(&pb.Quota{Tenant: "default", LiveTasks: 10})
-	s.submit("a", 1, minute, hour, func(spec *pb.Spec) { spec.Labels = map[string]string{"key": strings.Repeat("x", 9*specBytesPerTask)} })
+	s.submit("a", 1, minute, hour, func(spec *pb.Spec) { spec.Labels = map[string]string{"key": strings.Repeat("x", 9*1024)} })
 
 	expectEqual(t, "refusal", s.tryCommand(newSubmitCommand("b", s.newSpec(1, minute, hour))).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
 	s.cancel("a")

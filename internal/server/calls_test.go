@@ -91,8 +91,8 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 		setWeight(c.operator, 3)
 		require.Value(deliver())
 		for shard, position := range require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2)) {
-			if position.Share.Weight != 3 {
-				t.Errorf("weight on shard %d = %d, expected 3", shard, position.Share.Weight)
+			if position.QuotaReport.Record.Weight != 3 {
+				t.Errorf("weight on shard %d = %d, expected 3", shard, position.QuotaReport.Record.Weight)
 			}
 		}
 	})

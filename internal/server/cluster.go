@@ -265,10 +265,6 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 	if err != nil {
 		return nil, err
 	}
-	// Only a shard that is ready takes part in the division of quotas.
-	if _, err := s.policies.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{}); err != nil {
-		return nil, err
-	}
 	return &umbrav1.AddShardResponse{Servers: current.Shards[request.Shard].Replicas}, nil
 }
 

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
@@ -51,7 +51,7 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: replication.DefaultObjectRetention,
 		CellTimeout: liveness.DefaultCellTimeout, PlatformTimeout: liveness.DefaultPlatformTimeout,
 		CellResetMtbf: replication.DefaultCellResetMTBF, CellLossMtbf: replication.DefaultCellLossMTBF, PlatformLossMtbf: replication.DefaultPlatformLossMTBF,
-		DefaultQuota: planner.AddQuotaDefaults(nil, policy), HistoryLimit: store.DefaultHistoryLimit,
+		DefaultQuota: ledger.AddQuotaDefaults(nil, policy.DefaultQuota), HistoryLimit: store.DefaultHistoryLimit,
 	}
 	proto.Merge(resolved, policy)
 	return resolved

@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 // startTwoShards starts shard 0 with p0 and p2 on s0 alone, and shard 1 with p1 and p3 on s1 alone.
@@ -137,7 +138,7 @@ func TestListAndWatchNameTheMissingShard(t *testing.T) {
 	require.WaitUntil(t, "the open watch names shard 1", func() bool { return slices.Equal(require.Value(watch.Recv()).UnavailableShards, []uint32{1}) })
 }
 
-func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *testing.T) {
+func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndIsSpreadAgainWhenIdle(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTwoShards(t), t.Context()
 	require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 10}}}))
@@ -158,7 +159,10 @@ func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *tes
 	for _, requestID := range requestIDs {
 		require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
 	}
-	require.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(require.Value(c.nodes["s0"].server.escrow.ListTotalQuotas(ctx))) == 0 })
+	require.WaitUntil(t, "shard 1 has at least half of its even share", func() bool {
+		report := require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2))[1].QuotaReport
+		return ledger.ComputeQuotaShare(report.Record, report)[ledger.QuotaTasks] >= 2
+	})
 }
 
 func TestLimitOfOneLiveTaskHoldsAcrossShardsAndMovesBetweenThem(t *testing.T) {

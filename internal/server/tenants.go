@@ -12,10 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
-	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -55,27 +54,27 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 		isUnknown, err := s.isTenantUnknown(ctx, tenant)
 		return &umbrav1.GetTenantResponse{Tenant: tenant, Unknown: isUnknown}, err
 	}
-	own, ownErr := s.escrow.ReadTotalQuota(ctx, tenant)
-	policy, policyErr := s.shards.ReadPolicy(ctx, 0)
 	current, err := s.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	accounts, accountErr := s.escrow.ReadAccounts(ctx, tenant, current.ShardCount)
-	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
+	accounts, err := s.escrow.ReadAccounts(ctx, tenant, current.ShardCount)
+	if err != nil {
 		return nil, err
 	}
-	total := planner.AddQuotaDefaults(own, policy)
-	held, usage := &ledgerpb.Quota{}, &umbrav1.Usage{Tenant: tenant}
+	total := ledger.AddQuotaDefaults(accounts[0].QuotaReport.Record, accounts[0].QuotaReport.DefaultQuota)
+	held, usage := ledger.QuotaAmount{}, &umbrav1.Usage{Tenant: tenant}
 	for _, account := range accounts {
-		quota.AddAmounts(held, account.Held)
-		addUsage(usage, account.Usage)
+		held = held.Plus(ledger.DecodeQuotaAmount(account.QuotaReport.Held))
+		for _, row := range account.Usage {
+			addUsage(usage, row)
+		}
 	}
 	isUnknown, err := s.isTenantUnknown(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}
-	limit, load := convert.ToAPIQuota(total), convert.ToAPIQuota(held)
+	limit, load := convert.ToAPIQuota(total), convert.ToAPIQuota(held.ToQuota())
 	return &umbrav1.GetTenantResponse{
 		Tenant: tenant, Quota: limit, Usage: usage, Unknown: isUnknown,
 		Load: &umbrav1.Load{
@@ -123,8 +122,8 @@ func (s *tenantService) isTenantUnknown(ctx context.Context, tenant string) (boo
 	}
 	startRead(func() (bool, error) { return s.hasToken(ctx, tenant) })
 	startRead(func() (bool, error) {
-		own, err := s.escrow.ReadTotalQuota(ctx, tenant)
-		return !proto.Equal(own, &ledgerpb.Quota{Tenant: tenant}), err
+		own, err := s.escrow.ReadOwnQuota(ctx, tenant)
+		return !proto.Equal(own, &ledgerpb.Quota{Tenant: tenant, Version: own.Version}), err
 	})
 	for shard := range s.loadView().ShardCount {
 		startRead(func() (bool, error) {
@@ -133,7 +132,7 @@ func (s *tenantService) isTenantUnknown(ctx context.Context, tenant string) (boo
 			for _, row := range account.GetUsage() {
 				addUsage(usage, row)
 			}
-			return account.GetHeld().GetLiveTasks() > 0 || !proto.Equal(usage, &umbrav1.Usage{}), err
+			return !ledger.DecodeQuotaAmount(account.GetQuotaReport().GetHeld()).IsZero() || !proto.Equal(usage, &umbrav1.Usage{}), err
 		})
 	}
 	if err := reads.Wait(); !errors.Is(err, errTenantMayExist) {

@@ -48,9 +48,8 @@ func TestLoadedReplicaEqualsTheOneThatAppliedTheLog(t *testing.T) {
 	}
 	for index := range tenantCount {
 		tenant := fmt.Sprint("tenant-", index)
-		held, waiting := loaded.planner.MeasureTenant(tenant)
-		if expectedHeld, expectedWaiting := f.planner.MeasureTenant(tenant); !proto.Equal(held, expectedHeld) || !proto.Equal(waiting, expectedWaiting) {
-			t.Errorf("%s holds %v and waits for %v, expected %v and %v", tenant, held, waiting, expectedHeld, expectedWaiting)
+		if actual, expected := loaded.planner.ReportQuota(0, tenant), f.planner.ReportQuota(0, tenant); !proto.Equal(actual, expected) {
+			t.Errorf("%s has the quota report %v, expected %v", tenant, actual, expected)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -92,16 +93,12 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		result.RefusedCalls, result.NextPageToken = c.planner.ListRefusedCalls(page.Token, page.Size)
 	case *shardpb.Query_Policy:
 		result.Policy = state.Policy()
+	case *shardpb.Query_QuotaReport:
+		result.QuotaReport = c.planner.ReportQuota(result.Time, kind.QuotaReport)
 	case *shardpb.Query_QuotaLimitedTenants:
 		result.QuotaLimitedTenants = c.planner.ListQuotaLimitedTenants()
 	case *shardpb.Query_Account:
-		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
-		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)
-		result.Reclaimable = c.planner.MeasureReclaimableQuota(kind.Account)
-		if query.IncludeQuotaUses {
-			result.QuotaWaiters, result.QuotaHolders = c.planner.ListQuotaWaiters(kind.Account), c.planner.ListQuotaHolders(result.Time, kind.Account)
-			result.CriticalClaims = c.planner.ListCriticalClaims(result.Time, kind.Account)
-		}
+		result.QuotaReport = quota.NewReport(state, kind.Account)
 		return kind.Account == ""
 	default:
 		return false

@@ -9,7 +9,7 @@
 package ledgerpb
 
 import (
-	v1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	_ "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -140,20 +140,10 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Recorded with the command's first transaction.
 	Audit *AuditRecord `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
-	// If set, set_policy and set_quota are refused once the record that they replace is newer than this sequence.
+	// If set, set_policy, set_quota and give_quota are refused once the record that they replace is newer than this sequence.
 	ReadSequence *uint64 `protobuf:"varint,30,opt,name=read_sequence,json=readSequence,proto3,oneof" json:"read_sequence,omitempty"`
 	// If set, the command is refused if an earlier attempt of this call found no task.
 	TaskCall *TaskCall `protobuf:"bytes,32,opt,name=task_call,json=taskCall,proto3" json:"task_call,omitempty"`
-	// With set_quota, the tenant's tasks that are not critical lose their reservations until it is within the power and the work of this.
-	ReclaimTo *Quota `protobuf:"bytes,120,opt,name=reclaim_to,json=reclaimTo,proto3" json:"reclaim_to,omitempty"`
-	// The slack of the tasks that need reclaim_to, in milliseconds. While it suffices, jobs only begin to save their state, and the sender repeats the command.
-	ReclaimSlack int64 `protobuf:"varint,121,opt,name=reclaim_slack,json=reclaimSlack,proto3" json:"reclaim_slack,omitempty"`
-	// Like reclaim_to, but it only begins the saves, and takes no quota.
-	SaveTo *Quota `protobuf:"bytes,122,opt,name=save_to,json=saveTo,proto3" json:"save_to,omitempty"`
-	// Limits reclaim_to and save_to to overrunning jobs.
-	ReclaimsOnlyOverruns bool `protobuf:"varint,123,opt,name=reclaims_only_overruns,json=reclaimsOnlyOverruns,proto3" json:"reclaims_only_overruns,omitempty"`
-	// With set_quota, tasks of other shards are yielding, so the waiters of this one take no quota here before the next command.
-	AwaitsOtherShards bool `protobuf:"varint,124,opt,name=awaits_other_shards,json=awaitsOtherShards,proto3" json:"awaits_other_shards,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -165,6 +155,8 @@ type Command struct {
 	//	*Command_Drain
 	//	*Command_SetPolicy
 	//	*Command_SetQuota
+	//	*Command_SyncQuota
+	//	*Command_GiveQuota
 	//	*Command_PutSettings
 	//	*Command_Register
 	//	*Command_Report
@@ -232,41 +224,6 @@ func (x *Command) GetTaskCall() *TaskCall {
 		return x.TaskCall
 	}
 	return nil
-}
-
-func (x *Command) GetReclaimTo() *Quota {
-	if x != nil {
-		return x.ReclaimTo
-	}
-	return nil
-}
-
-func (x *Command) GetReclaimSlack() int64 {
-	if x != nil {
-		return x.ReclaimSlack
-	}
-	return 0
-}
-
-func (x *Command) GetSaveTo() *Quota {
-	if x != nil {
-		return x.SaveTo
-	}
-	return nil
-}
-
-func (x *Command) GetReclaimsOnlyOverruns() bool {
-	if x != nil {
-		return x.ReclaimsOnlyOverruns
-	}
-	return false
-}
-
-func (x *Command) GetAwaitsOtherShards() bool {
-	if x != nil {
-		return x.AwaitsOtherShards
-	}
-	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -352,6 +309,24 @@ func (x *Command) GetSetQuota() *Quota {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetQuota); ok {
 			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSyncQuota() *SyncQuotaCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SyncQuota); ok {
+			return x.SyncQuota
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetGiveQuota() *GiveQuotaCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GiveQuota); ok {
+			return x.GiveQuota
 		}
 	}
 	return nil
@@ -512,7 +487,16 @@ type Command_SetPolicy struct {
 }
 
 type Command_SetQuota struct {
+	// Replaces a tenant's limits and weight.
 	SetQuota *Quota `protobuf:"bytes,10,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
+type Command_SyncQuota struct {
+	SyncQuota *SyncQuotaCommand `protobuf:"bytes,240,opt,name=sync_quota,json=syncQuota,proto3,oneof"`
+}
+
+type Command_GiveQuota struct {
+	GiveQuota *GiveQuotaCommand `protobuf:"bytes,241,opt,name=give_quota,json=giveQuota,proto3,oneof"`
 }
 
 type Command_PutSettings struct {
@@ -587,6 +571,10 @@ func (*Command_Drain) isCommand_Kind() {}
 func (*Command_SetPolicy) isCommand_Kind() {}
 
 func (*Command_SetQuota) isCommand_Kind() {}
+
+func (*Command_SyncQuota) isCommand_Kind() {}
+
+func (*Command_GiveQuota) isCommand_Kind() {}
 
 func (*Command_PutSettings) isCommand_Kind() {}
 
@@ -1708,130 +1696,6 @@ func (x *CommitArtifact) GetUnpackedBytes() int64 {
 	return 0
 }
 
-// QuotaUse is a task that holds its tenant's quota, or waits for it.
-type QuotaUse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Power int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
-	Work  int64                  `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
-	// For how much longer it holds the quota, or would hold it.
-	Duration int64 `protobuf:"varint,3,opt,name=duration,proto3" json:"duration,omitempty"`
-	// A waiter's position in the queue: by descending priority, and then by ascending rank.
-	Priority v1.Priority `protobuf:"varint,4,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
-	Rank     int64       `protobuf:"varint,5,opt,name=rank,proto3" json:"rank,omitempty"`
-	// It has started, and was not stopped to free its quota.
-	HasStarted bool `protobuf:"varint,6,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
-	// The milliseconds until a waiter expires.
-	Slack int64 `protobuf:"varint,7,opt,name=slack,proto3" json:"slack,omitempty"`
-	// Holders yield in ascending order of this. It is at least 1, except from an earlier release.
-	YieldOrder int32 `protobuf:"varint,9,opt,name=yield_order,json=yieldOrder,proto3" json:"yield_order,omitempty"`
-	// The holder is an overrunning job, which yields to any other task.
-	IsOverrunning bool `protobuf:"varint,10,opt,name=is_overrunning,json=isOverrunning,proto3" json:"is_overrunning,omitempty"`
-	// The waiter is the first of its shard that lacks only the quota.
-	HasPlacement  bool `protobuf:"varint,11,opt,name=has_placement,json=hasPlacement,proto3" json:"has_placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuotaUse) Reset() {
-	*x = QuotaUse{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuotaUse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuotaUse) ProtoMessage() {}
-
-func (x *QuotaUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
-func (*QuotaUse) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *QuotaUse) GetPower() int64 {
-	if x != nil {
-		return x.Power
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetWork() int64 {
-	if x != nil {
-		return x.Work
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetDuration() int64 {
-	if x != nil {
-		return x.Duration
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetPriority() v1.Priority {
-	if x != nil {
-		return x.Priority
-	}
-	return v1.Priority(0)
-}
-
-func (x *QuotaUse) GetRank() int64 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetHasStarted() bool {
-	if x != nil {
-		return x.HasStarted
-	}
-	return false
-}
-
-func (x *QuotaUse) GetSlack() int64 {
-	if x != nil {
-		return x.Slack
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetYieldOrder() int32 {
-	if x != nil {
-		return x.YieldOrder
-	}
-	return 0
-}
-
-func (x *QuotaUse) GetIsOverrunning() bool {
-	if x != nil {
-		return x.IsOverrunning
-	}
-	return false
-}
-
-func (x *QuotaUse) GetHasPlacement() bool {
-	if x != nil {
-		return x.HasPlacement
-	}
-	return false
-}
-
 // Result is the answer to a command.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1850,7 +1714,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1726,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1739,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1924,17 +1788,11 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xcd\f\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xea\v\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
-	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x122\n" +
-	"\n" +
-	"reclaim_to\x18x \x01(\v2\x13.umbra.ledger.QuotaR\treclaimTo\x12#\n" +
-	"\rreclaim_slack\x18y \x01(\x03R\freclaimSlack\x12,\n" +
-	"\asave_to\x18z \x01(\v2\x13.umbra.ledger.QuotaR\x06saveTo\x124\n" +
-	"\x16reclaims_only_overruns\x18{ \x01(\bR\x14reclaimsOnlyOverruns\x12.\n" +
-	"\x13awaits_other_shards\x18| \x01(\bR\x11awaitsOtherShards\x125\n" +
+	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -1945,7 +1803,11 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"set_policy\x18\t \x01(\v2\x14.umbra.ledger.PolicyH\x00R\tsetPolicy\x122\n" +
 	"\tset_quota\x18\n" +
-	" \x01(\v2\x13.umbra.ledger.QuotaH\x00R\bsetQuota\x12B\n" +
+	" \x01(\v2\x13.umbra.ledger.QuotaH\x00R\bsetQuota\x12@\n" +
+	"\n" +
+	"sync_quota\x18\xf0\x01 \x01(\v2\x1e.umbra.ledger.SyncQuotaCommandH\x00R\tsyncQuota\x12@\n" +
+	"\n" +
+	"give_quota\x18\xf1\x01 \x01(\v2\x1e.umbra.ledger.GiveQuotaCommandH\x00R\tgiveQuota\x12B\n" +
 	"\fput_settings\x18\v \x01(\v2\x1d.umbra.ledger.SettingsCommandH\x00R\vputSettings\x128\n" +
 	"\bregister\x18\f \x01(\v2\x1a.umbra.ledger.RegistrationH\x00R\bregister\x12.\n" +
 	"\x06report\x18\r \x01(\v2\x14.umbra.ledger.ReportH\x00R\x06report\x12;\n" +
@@ -1963,7 +1825,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"fence_cell\x18\xc8\x01 \x01(\tH\x00R\tfenceCellB\x06\n" +
 	"\x04kindB\x10\n" +
-	"\x0e_read_sequence\"2\n" +
+	"\x0e_read_sequenceJ\x04\bx\x10}\"2\n" +
 	"\bTaskCall\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"@\n" +
@@ -2045,21 +1907,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xbe\x02\n" +
-	"\bQuotaUse\x12\x14\n" +
-	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1a\n" +
-	"\bduration\x18\x03 \x01(\x03R\bduration\x12.\n" +
-	"\bpriority\x18\x04 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12\x12\n" +
-	"\x04rank\x18\x05 \x01(\x03R\x04rank\x12\x1f\n" +
-	"\vhas_started\x18\x06 \x01(\bR\n" +
-	"hasStarted\x12\x14\n" +
-	"\x05slack\x18\a \x01(\x03R\x05slack\x12\x1f\n" +
-	"\vyield_order\x18\t \x01(\x05R\n" +
-	"yieldOrder\x12%\n" +
-	"\x0eis_overrunning\x18\n" +
-	" \x01(\bR\risOverrunning\x12#\n" +
-	"\rhas_placement\x18\v \x01(\bR\fhasPlacementJ\x04\b\b\x10\t\"\xe9\x01\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -2101,7 +1949,7 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
@@ -2121,44 +1969,44 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*UnpinArtifact)(nil),        // 15: umbra.ledger.UnpinArtifact
 	(*CreateArtifact)(nil),       // 16: umbra.ledger.CreateArtifact
 	(*CommitArtifact)(nil),       // 17: umbra.ledger.CommitArtifact
-	(*QuotaUse)(nil),             // 18: umbra.ledger.QuotaUse
-	(*Result)(nil),               // 19: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 20: umbra.ledger.AuditRecord
+	(*Result)(nil),               // 18: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 19: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 20: umbra.ledger.Policy
 	(*Quota)(nil),                // 21: umbra.ledger.Quota
-	(*Policy)(nil),               // 22: umbra.ledger.Policy
-	(*Registration)(nil),         // 23: umbra.ledger.Registration
-	(*Report)(nil),               // 24: umbra.ledger.Report
-	(*Spec)(nil),                 // 25: umbra.ledger.Spec
-	(*Ownership)(nil),            // 26: umbra.ledger.Ownership
-	(*Cancellation)(nil),         // 27: umbra.ledger.Cancellation
-	(*Amendment)(nil),            // 28: umbra.ledger.Amendment
-	(*Telemetry)(nil),            // 29: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 31: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 32: umbra.ledger.Setting
-	(*Content)(nil),              // 33: umbra.ledger.Content
-	(*Receipt)(nil),              // 34: umbra.ledger.Receipt
-	(v1.Priority)(0),             // 35: umbra.v1.Priority
+	(*SyncQuotaCommand)(nil),     // 22: umbra.ledger.SyncQuotaCommand
+	(*GiveQuotaCommand)(nil),     // 23: umbra.ledger.GiveQuotaCommand
+	(*Registration)(nil),         // 24: umbra.ledger.Registration
+	(*Report)(nil),               // 25: umbra.ledger.Report
+	(*Spec)(nil),                 // 26: umbra.ledger.Spec
+	(*Ownership)(nil),            // 27: umbra.ledger.Ownership
+	(*Cancellation)(nil),         // 28: umbra.ledger.Cancellation
+	(*Amendment)(nil),            // 29: umbra.ledger.Amendment
+	(*Telemetry)(nil),            // 30: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 31: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 32: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 33: umbra.ledger.Setting
+	(*Content)(nil),              // 34: umbra.ledger.Content
+	(*Receipt)(nil),              // 35: umbra.ledger.Receipt
 	(*Task)(nil),                 // 36: umbra.ledger.Task
 	(*Object)(nil),               // 37: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	20, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
-	21, // 2: umbra.ledger.Command.reclaim_to:type_name -> umbra.ledger.Quota
-	21, // 3: umbra.ledger.Command.save_to:type_name -> umbra.ledger.Quota
-	4,  // 4: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
-	4,  // 5: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
-	3,  // 6: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
-	3,  // 7: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
-	7,  // 8: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
-	8,  // 9: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
-	10, // 10: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	22, // 11: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	21, // 12: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
+	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
+	3,  // 4: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
+	3,  // 5: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
+	7,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
+	8,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
+	10, // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
+	20, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	21, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	22, // 11: umbra.ledger.Command.sync_quota:type_name -> umbra.ledger.SyncQuotaCommand
+	23, // 12: umbra.ledger.Command.give_quota:type_name -> umbra.ledger.GiveQuotaCommand
 	13, // 13: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	23, // 14: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	24, // 15: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	24, // 14: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	25, // 15: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
 	14, // 16: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
 	12, // 17: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
 	0,  // 18: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
@@ -2166,31 +2014,30 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	6,  // 20: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
 	6,  // 21: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
 	11, // 22: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	25, // 23: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	26, // 24: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
-	27, // 25: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	26, // 23: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	27, // 24: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	28, // 25: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
 	3,  // 26: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	28, // 27: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	29, // 27: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
 	3,  // 28: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
 	9,  // 29: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	29, // 30: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	30, // 31: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	31, // 32: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	32, // 33: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	30, // 30: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	31, // 31: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	32, // 32: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 33: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
 	16, // 34: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
 	17, // 35: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
 	15, // 36: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	33, // 37: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	34, // 38: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	35, // 39: umbra.ledger.QuotaUse.priority:type_name -> umbra.v1.Priority
-	0,  // 40: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	36, // 41: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	37, // 42: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	34, // 37: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	35, // 38: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 39: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	36, // 40: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	37, // 41: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -2199,6 +2046,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 		return
 	}
 	file_ledger_ledgerpb_ledger_proto_init()
+	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_report_proto_init()
 	file_ledger_ledgerpb_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Submit)(nil),
@@ -2210,6 +2058,8 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_Drain)(nil),
 		(*Command_SetPolicy)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_SyncQuota)(nil),
+		(*Command_GiveQuota)(nil),
 		(*Command_PutSettings)(nil),
 		(*Command_Register)(nil),
 		(*Command_Report)(nil),
@@ -2238,7 +2088,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -275,6 +275,8 @@ type Transaction struct {
 	ChecksOccupancy bool `protobuf:"varint,15,opt,name=checks_occupancy,json=checksOccupancy,proto3" json:"checks_occupancy,omitempty"`
 	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
 	RewindsTime bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
+	// Quota.given catches up with gifts that a restore has lost, even if tasks hold that quota.
+	RestoresGifts bool `protobuf:"varint,240,opt,name=restores_gifts,json=restoresGifts,proto3" json:"restores_gifts,omitempty"`
 	// The final record, without its spec, of a finished task that tasks returns to the live state.
 	RequeuedTask *Task `protobuf:"bytes,80,opt,name=requeued_task,json=requeuedTask,proto3" json:"requeued_task,omitempty"`
 	// The last decision of requeued_task as clients saw it, if a restore has raised the version in that record.
@@ -388,6 +390,13 @@ func (x *Transaction) GetChecksOccupancy() bool {
 func (x *Transaction) GetRewindsTime() bool {
 	if x != nil {
 		return x.RewindsTime
+	}
+	return false
+}
+
+func (x *Transaction) GetRestoresGifts() bool {
+	if x != nil {
+		return x.RestoresGifts
 	}
 	return false
 }
@@ -4167,8 +4176,9 @@ type Policy struct {
 	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	// Bytes of retained, finished tasks from which a tenant's new submissions are refused.
 	HistoryLimit int64 `protobuf:"varint,8,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
-	// The number of shards among which default_quota is divided.
-	ShardCount uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// With several shards, the number among which quotas are divided, and the index of this one.
+	ShardCount uint32  `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardIndex *uint32 `protobuf:"varint,240,opt,name=shard_index,json=shardIndex,proto3,oneof" json:"shard_index,omitempty"`
 	// A task's first instance gets the epoch after this one. A restore raises it, and nothing lowers it.
 	EpochFloor uint64 `protobuf:"varint,21,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// The mean times between failures of one cell or platform, which decide the levels and intervals of recovery points.
@@ -4272,6 +4282,13 @@ func (x *Policy) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *Policy) GetShardIndex() uint32 {
+	if x != nil && x.ShardIndex != nil {
+		return *x.ShardIndex
+	}
+	return 0
+}
+
 func (x *Policy) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
@@ -4371,127 +4388,6 @@ func (x *Expiry) GetPausedUntil() int64 {
 	return 0
 }
 
-// Quota is a shard's share of a tenant's limits. A zero field selects the default.
-type Quota struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Tenant       string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	RunningPower int64                  `protobuf:"varint,2,opt,name=running_power,json=runningPower,proto3" json:"running_power,omitempty"`
-	// Limit on the work that the tenant's reservations cover.
-	ReservedWork  int64 `protobuf:"varint,3,opt,name=reserved_work,json=reservedWork,proto3" json:"reserved_work,omitempty"`
-	CriticalPower int64 `protobuf:"varint,4,opt,name=critical_power,json=criticalPower,proto3" json:"critical_power,omitempty"`
-	Weight        int64 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
-	LiveTasks     int64 `protobuf:"varint,6,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
-	StorageBytes  int64 `protobuf:"varint,7,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
-	// With several shards, the cluster-wide limits that the other fields are a share of.
-	Total *Quota `protobuf:"bytes,8,opt,name=total,proto3" json:"total,omitempty"`
-	// The power and the work that the shard may not use because a task of another shard waits, and that no other shard has been given.
-	Withheld *Quota `protobuf:"bytes,9,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	// The server process that last took over this share while shard 0 was down, or 0 if the leader of shard 0 moves it.
-	CoordinatorId uint64 `protobuf:"fixed64,10,opt,name=coordinator_id,json=coordinatorId,proto3" json:"coordinator_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Quota) Reset() {
-	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Quota) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Quota) ProtoMessage() {}
-
-func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
-func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *Quota) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *Quota) GetRunningPower() int64 {
-	if x != nil {
-		return x.RunningPower
-	}
-	return 0
-}
-
-func (x *Quota) GetReservedWork() int64 {
-	if x != nil {
-		return x.ReservedWork
-	}
-	return 0
-}
-
-func (x *Quota) GetCriticalPower() int64 {
-	if x != nil {
-		return x.CriticalPower
-	}
-	return 0
-}
-
-func (x *Quota) GetWeight() int64 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
-func (x *Quota) GetLiveTasks() int64 {
-	if x != nil {
-		return x.LiveTasks
-	}
-	return 0
-}
-
-func (x *Quota) GetStorageBytes() int64 {
-	if x != nil {
-		return x.StorageBytes
-	}
-	return 0
-}
-
-func (x *Quota) GetTotal() *Quota {
-	if x != nil {
-		return x.Total
-	}
-	return nil
-}
-
-func (x *Quota) GetWithheld() *Quota {
-	if x != nil {
-		return x.Withheld
-	}
-	return nil
-}
-
-func (x *Quota) GetCoordinatorId() uint64 {
-	if x != nil {
-		return x.CoordinatorId
-	}
-	return 0
-}
-
 // Setting is an entry of the cluster directory, which shard 0 stores.
 type Setting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4506,7 +4402,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4414,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4427,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Setting) GetKey() string {
@@ -4569,7 +4465,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4477,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4490,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4629,7 +4525,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x13umbra/v1/task.proto\"\x8a\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4641,7 +4537,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
-	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x12&\n" +
+	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
 	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xb1\n" +
@@ -5049,7 +4946,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\x9f\x04\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xd6\x04\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -5060,31 +4957,21 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\x12#\n" +
 	"\rhistory_limit\x18\b \x01(\x03R\fhistoryLimit\x12\x1f\n" +
 	"\vshard_count\x18\x14 \x01(\rR\n" +
-	"shardCount\x12\x1f\n" +
+	"shardCount\x12%\n" +
+	"\vshard_index\x18\xf0\x01 \x01(\rH\x00R\n" +
+	"shardIndex\x88\x01\x01\x12\x1f\n" +
 	"\vepoch_floor\x18\x15 \x01(\x04R\n" +
 	"epochFloor\x12&\n" +
 	"\x0fcell_reset_mtbf\x18< \x01(\x03R\rcellResetMtbf\x12$\n" +
 	"\x0ecell_loss_mtbf\x18= \x01(\x03R\fcellLossMtbf\x12,\n" +
-	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\"\x8e\x01\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbfB\x0e\n" +
+	"\f_shard_index\"\x8e\x01\n" +
 	"\x06Expiry\x12\x1f\n" +
 	"\vtask_cutoff\x18\x01 \x01(\x03R\n" +
 	"taskCutoff\x12#\n" +
 	"\routput_cutoff\x18\x02 \x01(\x03R\foutputCutoff\x12\x1b\n" +
 	"\tpaused_at\x18\x03 \x01(\x03R\bpausedAt\x12!\n" +
-	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"\xef\x02\n" +
-	"\x05Quota\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
-	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
-	"\rreserved_work\x18\x03 \x01(\x03R\freservedWork\x12%\n" +
-	"\x0ecritical_power\x18\x04 \x01(\x03R\rcriticalPower\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x03R\x06weight\x12\x1d\n" +
-	"\n" +
-	"live_tasks\x18\x06 \x01(\x03R\tliveTasks\x12#\n" +
-	"\rstorage_bytes\x18\a \x01(\x03R\fstorageBytes\x12)\n" +
-	"\x05total\x18\b \x01(\v2\x13.umbra.ledger.QuotaR\x05total\x12/\n" +
-	"\bwithheld\x18\t \x01(\v2\x13.umbra.ledger.QuotaR\bwithheld\x12%\n" +
-	"\x0ecoordinator_id\x18\n" +
-	" \x01(\x06R\rcoordinatorId\"M\n" +
+	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"M\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -5129,7 +5016,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -5171,10 +5058,10 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*LimitStep)(nil),         // 37: umbra.ledger.LimitStep
 	(*Policy)(nil),            // 38: umbra.ledger.Policy
 	(*Expiry)(nil),            // 39: umbra.ledger.Expiry
-	(*Quota)(nil),             // 40: umbra.ledger.Quota
-	(*Setting)(nil),           // 41: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 42: umbra.ledger.AuditRecord
-	nil,                       // 43: umbra.ledger.Spec.LabelsEntry
+	(*Setting)(nil),           // 40: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
+	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
+	(*Quota)(nil),             // 43: umbra.ledger.Quota
 	(v1.Priority)(0),          // 44: umbra.v1.Priority
 	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
 	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
@@ -5194,15 +5081,15 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
 	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	40, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	41, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	43, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
 	38, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	42, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
 	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
 	8,  // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
 	44, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	43, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	42, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
 	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
 	46, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
@@ -5265,14 +5152,12 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	37, // 71: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
 	37, // 72: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
 	36, // 73: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	40, // 74: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	40, // 75: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	40, // 76: umbra.ledger.Quota.withheld:type_name -> umbra.ledger.Quota
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	43, // 74: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5281,14 +5166,16 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 		return
 	}
 	file_ledger_ledgerpb_lifecycle_proto_init()
+	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -46,7 +46,7 @@ func (e *Escrow) copyPolicyTo(ctx context.Context, shards []uint32) error {
 				keepLongerRetentions(policy, stored)
 			}
 			if count := len(e.LoadView().Shards); count > 1 {
-				policy.ShardCount = uint32(count)
+				policy.ShardCount, policy.ShardIndex = uint32(count), &shards[index]
 			}
 			return policy, err
 		})
@@ -77,54 +77,74 @@ func (e *Escrow) ChangeDefaultQuota(ctx context.Context, audit *ledgerpb.AuditRe
 	return e.CopyDefaultQuota(ctx)
 }
 
-// CopyDefaultQuota is CopyPolicy after a change of the default quota. It also rebalances one round of the
-// tenants that exceed an even share, and leaves the others to ReconcileShards. The caller is within RunChange.
-func (e *Escrow) CopyDefaultQuota(ctx context.Context) error {
-	shardCount := e.LoadView().ShardCount
-	if err := e.CopyPolicy(ctx, shardCount); err != nil || shardCount == 1 {
-		return err
-	}
-	tenants, err := e.selectTenants(ctx, listShards(shardCount))
-	for index := 0; err == nil && index < len(tenants); index++ {
-		err = e.visitTenant(ctx, tenants[index], listShards(shardCount), shardCount)
-	}
-	return err
+// ReadOwnQuota returns the tenant's limits and weight without the defaults.
+func (e *Escrow) ReadOwnQuota(ctx context.Context, tenant string) (*ledgerpb.Quota, error) {
+	accounts, err := e.ReadAccounts(ctx, tenant, 1)
+	return ledger.GetOwnQuota(accounts[0].GetQuotaReport().GetRecord()), err
 }
 
-// PrepareLastShard gives a new shard the policy, and the least share of each
-// quota. Once the shard is ready, it raises those shares instead. The caller is within RunChange.
+// ChangeQuota replaces the tenant's limits with the result of edit, on every shard. The caller is within RunChange.
+func (e *Escrow) ChangeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, tenant string, edit func(*ledgerpb.Quota) (*ledgerpb.Quota, error)) error {
+	shards := slices.DeleteFunc(listShards(e.LoadView().ShardCount), func(shard uint32) bool { return shard != 0 && !e.IsAvailable(shard) })
+	accounts, err := e.queryShards(ctx, shards, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}})
+	if err != nil {
+		return err
+	}
+	// After a restore of shard 0, another shard may have later limits.
+	latest := slices.MaxFunc(accounts, func(a, b *shardpb.QueryResult) int {
+		return cmp.Compare(a.QuotaReport.Record.Version, b.QuotaReport.Record.Version)
+	}).QuotaReport.Record
+	own, err := edit(ledger.GetOwnQuota(latest))
+	if err != nil {
+		return err
+	}
+	own.Version = latest.Version
+	_, err = e.Shards.Execute(ctx, 0, &ledgerpb.Command{Audit: audit, ReadSequence: &accounts[0].Sequence, Kind: &ledgerpb.Command_SetQuota{SetQuota: own}})
+	shardCount := e.LoadView().ShardCount
+	if err != nil || shardCount == 1 {
+		return err
+	}
+	// Before the first round of a new cluster, no shard knows its index.
+	if err := e.CopyPolicy(ctx, shardCount); err != nil {
+		return err
+	}
+	return e.balanceShares(ctx, listShards(shardCount), tenant)
+}
+
+// CopyDefaultQuota is CopyPolicy after a change of the default quota. The caller is within RunChange.
+func (e *Escrow) CopyDefaultQuota(ctx context.Context) error {
+	return e.divideQuotas(ctx, e.LoadView().ShardCount)
+}
+
+// PrepareLastShard gives a new shard, which may not be ready yet, the policy and its shares. The caller is within RunChange.
 func (e *Escrow) PrepareLastShard(ctx context.Context) error {
 	if _, err := e.ReadDirectory(ctx); err != nil {
 		return err
 	}
-	current := e.LoadView()
-	if int(current.ShardCount) == len(current.Shards) {
-		return e.rebalanceEveryQuota(ctx, current.ShardCount)
-	}
-	read, readErr := e.Shards.Query(ctx, current.ShardCount, &shardpb.Query{})
-	totals, err := e.ListTotalQuotas(ctx)
-	policy, policyErr := e.Shards.ReadPolicy(ctx, 0)
-	if err := cmp.Or(readErr, err, policyErr, e.CopyPolicy(ctx, current.ShardCount+1)); err != nil {
-		return err
-	}
-	var commands []*ledgerpb.Command
-	for _, total := range totals {
-		share := planner.AddQuotaDefaults(total, policy)
-		share.Weight, share.Total = total.Weight, total
-		for index, dimension := range listDimensions(share) {
-			*dimension = min(*dimension, *listDimensions(leastShare)[index])
-		}
-		commands = append(commands, newShareCommand(read.Sequence, share))
-	}
-	return e.Shards.ExecuteAll(ctx, current.ShardCount, commands)
+	return e.divideQuotas(ctx, uint32(len(e.LoadView().Shards)))
 }
 
-// rebalanceEveryQuota leaves to ReconcileShards the tenants that it does not reach in time. The caller is within RunChange.
-func (e *Escrow) rebalanceEveryQuota(ctx context.Context, shardCount uint32) error {
-	deadline := time.Now().Add(shardclient.QuorumTimeout / 2)
-	totals, err := e.ListTotalQuotas(ctx)
-	for index := 0; err == nil && index < len(totals) && time.Now().Before(deadline); index++ {
-		_, err = e.rebalanceQuota(ctx, totals[index].Tenant, listShards(shardCount), shardCount)
+// divideQuotas copies a policy that changes the even shares, and moves quota to each shard that then holds more than its share.
+// It leaves to ReconcileShards the tenants that it does not reach in time.
+func (e *Escrow) divideQuotas(ctx context.Context, shardCount uint32) error {
+	deadline, shards := time.Now().Add(stepTimeout), listShards(shardCount)
+	if err := e.copyPolicyTo(ctx, shards); err != nil || shardCount == 1 {
+		return err
+	}
+	scan, err := e.scanRecords(ctx, shards)
+	isQueued := map[string]bool{}
+	for queue := scan.unsettledTenants; err == nil; {
+		limited, listErr := e.listLimitedTenants(ctx, shards)
+		limited = slices.DeleteFunc(limited, func(tenant string) bool { return isQueued[tenant] })
+		for _, tenant := range limited {
+			isQueued[tenant] = true
+		}
+		queue = append(limited, queue...)
+		count := min(len(queue), unsettledPerRound)
+		err, queue = cmp.Or(listErr, e.balanceTenants(ctx, shards, queue[:count])), queue[count:]
+		if count == 0 || time.Now().After(deadline) {
+			break
+		}
 	}
 	return err
 }

@@ -569,7 +569,7 @@ var File_server_serverpb_control_proto protoreflect.FileDescriptor
 
 const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
+	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
 	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xda\x01\n" +
 	"\x11GetStatusResponse\x12.\n" +

@@ -52,13 +52,13 @@ type Query struct {
 	//	*Query_Account
 	//	*Query_Requests
 	//	*Query_SlotRequests
+	//	*Query_QuotaReport
 	//	*Query_QuotaLimitedTenants
 	//	*Query_RefusedCalls
-	Kind             isQuery_Kind `protobuf_oneof:"kind"`
-	IncludeJobs      bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
-	IncludeQuotaUses bool         `protobuf:"varint,121,opt,name=include_quota_uses,json=includeQuotaUses,proto3" json:"include_quota_uses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Kind          isQuery_Kind `protobuf_oneof:"kind"`
+	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -265,6 +265,15 @@ func (x *Query) GetSlotRequests() *SlotSet {
 	return nil
 }
 
+func (x *Query) GetQuotaReport() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_QuotaReport); ok {
+			return x.QuotaReport
+		}
+	}
+	return ""
+}
+
 func (x *Query) GetQuotaLimitedTenants() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_QuotaLimitedTenants); ok {
@@ -286,13 +295,6 @@ func (x *Query) GetRefusedCalls() bool {
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
-	}
-	return false
-}
-
-func (x *Query) GetIncludeQuotaUses() bool {
-	if x != nil {
-		return x.IncludeQuotaUses
 	}
 	return false
 }
@@ -372,7 +374,7 @@ type Query_CellRecord struct {
 }
 
 type Query_Account struct {
-	// quotas (this tenant's own), usage, held, waiting and reclaimable.
+	// usage and quota_report of this tenant; the report lists no tasks.
 	Account string `protobuf:"bytes,17,opt,name=account,proto3,oneof"`
 }
 
@@ -384,6 +386,11 @@ type Query_Requests struct {
 type Query_SlotRequests struct {
 	// tasks (live, finished or pointers) whose request ID is in these slots; paged.
 	SlotRequests *SlotSet `protobuf:"bytes,19,opt,name=slot_requests,json=slotRequests,proto3,oneof"`
+}
+
+type Query_QuotaReport struct {
+	// quota_report of this tenant.
+	QuotaReport string `protobuf:"bytes,240,opt,name=quota_report,json=quotaReport,proto3,oneof"`
 }
 
 type Query_QuotaLimitedTenants struct {
@@ -429,6 +436,8 @@ func (*Query_Account) isQuery_Kind() {}
 func (*Query_Requests) isQuery_Kind() {}
 
 func (*Query_SlotRequests) isQuery_Kind() {}
+
+func (*Query_QuotaReport) isQuery_Kind() {}
 
 func (*Query_QuotaLimitedTenants) isQuery_Kind() {}
 
@@ -593,9 +602,7 @@ type QueryResult struct {
 	Quotas        []*ledgerpb.Quota     `protobuf:"bytes,10,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Usage         []*storepb.Usage      `protobuf:"bytes,11,rep,name=usage,proto3" json:"usage,omitempty"`
 	Audit         []*storepb.AuditEntry `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
-	// What the tenant's tasks count against its quota, and what those that wait for quota would add.
-	Held    *ledgerpb.Quota `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
-	Waiting *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	QuotaReport   *ledgerpb.QuotaReport `protobuf:"bytes,240,opt,name=quota_report,json=quotaReport,proto3" json:"quota_report,omitempty"`
 	// The shard creates no task for a server whose slot table is older than this version.
 	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
 	// The shard is being restored, so it may have lost pointers.
@@ -610,13 +617,6 @@ type QueryResult struct {
 	RefusedCalls []*ledgerpb.TaskCall `protobuf:"bytes,120,rep,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
 	// For a query without a kind: every task that finished before this time has expired.
 	ExpiryCutoff int64 `protobuf:"varint,121,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
-	// The part of held that a critical task may take.
-	Reclaimable *ledgerpb.Quota `protobuf:"bytes,122,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
-	// With Query.include_quota_uses, what each of the first critical tasks that lack only quota would add.
-	CriticalClaims []*ledgerpb.Quota `protobuf:"bytes,123,rep,name=critical_claims,json=criticalClaims,proto3" json:"critical_claims,omitempty"`
-	// With Query.include_quota_uses, the first tasks that wait for quota, and some that hold it.
-	QuotaWaiters []*ledgerpb.QuotaUse `protobuf:"bytes,124,rep,name=quota_waiters,json=quotaWaiters,proto3" json:"quota_waiters,omitempty"`
-	QuotaHolders []*ledgerpb.QuotaUse `protobuf:"bytes,125,rep,name=quota_holders,json=quotaHolders,proto3" json:"quota_holders,omitempty"`
 	// The time of a restore that still waits for an inventory, or 0.
 	PendingRestoreTime int64 `protobuf:"varint,126,opt,name=pending_restore_time,json=pendingRestoreTime,proto3" json:"pending_restore_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -737,16 +737,9 @@ func (x *QueryResult) GetAudit() []*storepb.AuditEntry {
 	return nil
 }
 
-func (x *QueryResult) GetHeld() *ledgerpb.Quota {
+func (x *QueryResult) GetQuotaReport() *ledgerpb.QuotaReport {
 	if x != nil {
-		return x.Held
-	}
-	return nil
-}
-
-func (x *QueryResult) GetWaiting() *ledgerpb.Quota {
-	if x != nil {
-		return x.Waiting
+		return x.QuotaReport
 	}
 	return nil
 }
@@ -805,34 +798,6 @@ func (x *QueryResult) GetExpiryCutoff() int64 {
 		return x.ExpiryCutoff
 	}
 	return 0
-}
-
-func (x *QueryResult) GetReclaimable() *ledgerpb.Quota {
-	if x != nil {
-		return x.Reclaimable
-	}
-	return nil
-}
-
-func (x *QueryResult) GetCriticalClaims() []*ledgerpb.Quota {
-	if x != nil {
-		return x.CriticalClaims
-	}
-	return nil
-}
-
-func (x *QueryResult) GetQuotaWaiters() []*ledgerpb.QuotaUse {
-	if x != nil {
-		return x.QuotaWaiters
-	}
-	return nil
-}
-
-func (x *QueryResult) GetQuotaHolders() []*ledgerpb.QuotaUse {
-	if x != nil {
-		return x.QuotaHolders
-	}
-	return nil
 }
 
 func (x *QueryResult) GetPendingRestoreTime() int64 {
@@ -1196,7 +1161,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xe1\x06\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xdf\x06\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1219,19 +1184,19 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"cellRecord\x12\x1a\n" +
 	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
 	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
-	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x124\n" +
+	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x12$\n" +
+	"\fquota_report\x18\xf0\x01 \x01(\tH\x00R\vquotaReport\x124\n" +
 	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
 	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12!\n" +
-	"\finclude_jobs\x18Z \x01(\bR\vincludeJobs\x12,\n" +
-	"\x12include_quota_uses\x18y \x01(\bR\x10includeQuotaUsesB\x06\n" +
-	"\x04kind\"5\n" +
+	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
+	"\x04kindJ\x04\by\x10z\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
 	"\aSlotSet\x12\x1b\n" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xe1\t\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xeb\a\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1245,9 +1210,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x06quotas\x18\n" +
 	" \x03(\v2\x13.umbra.ledger.QuotaR\x06quotas\x12(\n" +
 	"\x05usage\x18\v \x03(\v2\x12.umbra.store.UsageR\x05usage\x12-\n" +
-	"\x05audit\x18\f \x03(\v2\x17.umbra.store.AuditEntryR\x05audit\x12'\n" +
-	"\x04held\x18\r \x01(\v2\x13.umbra.ledger.QuotaR\x04held\x12-\n" +
-	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\x12\x1d\n" +
+	"\x05audit\x18\f \x03(\v2\x17.umbra.store.AuditEntryR\x05audit\x12=\n" +
+	"\fquota_report\x18\xf0\x01 \x01(\v2\x19.umbra.ledger.QuotaReportR\vquotaReport\x12\x1d\n" +
 	"\n" +
 	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
 	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x120\n" +
@@ -1256,12 +1220,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
 	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\x12;\n" +
 	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\x12#\n" +
-	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x125\n" +
-	"\vreclaimable\x18z \x01(\v2\x13.umbra.ledger.QuotaR\vreclaimable\x12<\n" +
-	"\x0fcritical_claims\x18{ \x03(\v2\x13.umbra.ledger.QuotaR\x0ecriticalClaims\x12;\n" +
-	"\rquota_waiters\x18| \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaWaiters\x12;\n" +
-	"\rquota_holders\x18} \x03(\v2\x16.umbra.ledger.QuotaUseR\fquotaHolders\x120\n" +
-	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTime\"\xcf\x03\n" +
+	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x120\n" +
+	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTimeJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1330,8 +1290,8 @@ var file_shard_shardpb_query_proto_goTypes = []any{
 	(*ledgerpb.Quota)(nil),       // 16: umbra.ledger.Quota
 	(*storepb.Usage)(nil),        // 17: umbra.store.Usage
 	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
-	(*ledgerpb.TaskCall)(nil),    // 19: umbra.ledger.TaskCall
-	(*ledgerpb.QuotaUse)(nil),    // 20: umbra.ledger.QuotaUse
+	(*ledgerpb.QuotaReport)(nil), // 19: umbra.ledger.QuotaReport
+	(*ledgerpb.TaskCall)(nil),    // 20: umbra.ledger.TaskCall
 	(*ledgerpb.Cell)(nil),        // 21: umbra.ledger.Cell
 	(*ledgerpb.Transaction)(nil), // 22: umbra.ledger.Transaction
 }
@@ -1352,22 +1312,17 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	16, // 13: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
 	17, // 14: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
 	18, // 15: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
-	16, // 16: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
-	16, // 17: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
-	19, // 18: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
-	16, // 19: umbra.shard.QueryResult.reclaimable:type_name -> umbra.ledger.Quota
-	16, // 20: umbra.shard.QueryResult.critical_claims:type_name -> umbra.ledger.Quota
-	20, // 21: umbra.shard.QueryResult.quota_waiters:type_name -> umbra.ledger.QuotaUse
-	20, // 22: umbra.shard.QueryResult.quota_holders:type_name -> umbra.ledger.QuotaUse
-	21, // 23: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 24: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 25: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	22, // 26: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 16: umbra.shard.QueryResult.quota_report:type_name -> umbra.ledger.QuotaReport
+	20, // 17: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
+	21, // 18: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 19: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 20: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	22, // 21: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }
@@ -1393,6 +1348,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Account)(nil),
 		(*Query_Requests)(nil),
 		(*Query_SlotRequests)(nil),
+		(*Query_QuotaReport)(nil),
 		(*Query_QuotaLimitedTenants)(nil),
 		(*Query_RefusedCalls)(nil),
 	}

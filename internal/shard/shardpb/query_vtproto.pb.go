@@ -60,18 +60,6 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.IncludeQuotaUses {
-		i--
-		if m.IncludeQuotaUses {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
-	}
 	if m.IncludeJobs {
 		i--
 		if m.IncludeJobs {
@@ -476,6 +464,22 @@ func (m *Query_RefusedCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
+func (m *Query_QuotaReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_QuotaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.QuotaReport)
+	copy(dAtA[i:], m.QuotaReport)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuotaReport)))
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0x82
+	return len(dAtA) - i, nil
+}
 func (m *TaskKeys) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -656,93 +660,8 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PendingRestoreTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingRestoreTime))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xf0
-	}
-	if len(m.QuotaHolders) > 0 {
-		for iNdEx := len(m.QuotaHolders) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.QuotaHolders[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.QuotaHolders[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x7
-			i--
-			dAtA[i] = 0xea
-		}
-	}
-	if len(m.QuotaWaiters) > 0 {
-		for iNdEx := len(m.QuotaWaiters) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.QuotaWaiters[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.QuotaWaiters[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x7
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
-	if len(m.CriticalClaims) > 0 {
-		for iNdEx := len(m.CriticalClaims) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.CriticalClaims[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.CriticalClaims[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x7
-			i--
-			dAtA[i] = 0xda
-		}
-	}
-	if m.Reclaimable != nil {
-		if vtmsg, ok := interface{}(m.Reclaimable).(interface {
+	if m.QuotaReport != nil {
+		if vtmsg, ok := interface{}(m.QuotaReport).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -752,7 +671,7 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Reclaimable)
+			encoded, err := proto.Marshal(m.QuotaReport)
 			if err != nil {
 				return 0, err
 			}
@@ -761,9 +680,16 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.PendingRestoreTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingRestoreTime))
+		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0xd2
+		dAtA[i] = 0xf0
 	}
 	if m.ExpiryCutoff != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryCutoff))
@@ -851,50 +777,6 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotFence))
 		i--
 		dAtA[i] = 0x78
-	}
-	if m.Waiting != nil {
-		if vtmsg, ok := interface{}(m.Waiting).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Waiting)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x72
-	}
-	if m.Held != nil {
-		if vtmsg, ok := interface{}(m.Held).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Held)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x6a
 	}
 	if len(m.Audit) > 0 {
 		for iNdEx := len(m.Audit) - 1; iNdEx >= 0; iNdEx-- {
@@ -1465,9 +1347,6 @@ func (m *Query) SizeVT() (n int) {
 	if m.IncludeJobs {
 		n += 3
 	}
-	if m.IncludeQuotaUses {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1699,6 +1578,16 @@ func (m *Query_RefusedCalls) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Query_QuotaReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.QuotaReport)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *TaskKeys) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1868,26 +1757,6 @@ func (m *QueryResult) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Held != nil {
-		if size, ok := interface{}(m.Held).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Held)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Waiting != nil {
-		if size, ok := interface{}(m.Waiting).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Waiting)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.SlotFence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotFence))
 	}
@@ -1924,54 +1793,18 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.ExpiryCutoff != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryCutoff))
 	}
-	if m.Reclaimable != nil {
-		if size, ok := interface{}(m.Reclaimable).(interface {
+	if m.PendingRestoreTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingRestoreTime))
+	}
+	if m.QuotaReport != nil {
+		if size, ok := interface{}(m.QuotaReport).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Reclaimable)
+			l = proto.Size(m.QuotaReport)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.CriticalClaims) > 0 {
-		for _, e := range m.CriticalClaims {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.QuotaWaiters) > 0 {
-		for _, e := range m.QuotaWaiters {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.QuotaHolders) > 0 {
-		for _, e := range m.QuotaHolders {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.PendingRestoreTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingRestoreTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2870,11 +2703,11 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Query_RefusedCalls{RefusedCalls: b}
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncludeQuotaUses", wireType)
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaReport", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2884,12 +2717,24 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IncludeQuotaUses = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &Query_QuotaReport{QuotaReport: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3714,94 +3559,6 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Held == nil {
-				m.Held = &ledgerpb.Quota{}
-			}
-			if unmarshal, ok := interface{}(m.Held).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Held); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Waiting == nil {
-				m.Waiting = &ledgerpb.Quota{}
-			}
-			if unmarshal, ok := interface{}(m.Waiting).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Waiting); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlotFence", wireType)
@@ -3994,176 +3751,6 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 122:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reclaimable", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reclaimable == nil {
-				m.Reclaimable = &ledgerpb.Quota{}
-			}
-			if unmarshal, ok := interface{}(m.Reclaimable).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reclaimable); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 123:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CriticalClaims", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CriticalClaims = append(m.CriticalClaims, &ledgerpb.Quota{})
-			if unmarshal, ok := interface{}(m.CriticalClaims[len(m.CriticalClaims)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CriticalClaims[len(m.CriticalClaims)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 124:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaWaiters", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.QuotaWaiters = append(m.QuotaWaiters, &ledgerpb.QuotaUse{})
-			if unmarshal, ok := interface{}(m.QuotaWaiters[len(m.QuotaWaiters)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.QuotaWaiters[len(m.QuotaWaiters)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 125:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaHolders", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.QuotaHolders = append(m.QuotaHolders, &ledgerpb.QuotaUse{})
-			if unmarshal, ok := interface{}(m.QuotaHolders[len(m.QuotaHolders)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.QuotaHolders[len(m.QuotaHolders)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 126:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingRestoreTime", wireType)
@@ -4183,6 +3770,50 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.QuotaReport == nil {
+				m.QuotaReport = &ledgerpb.QuotaReport{}
+			}
+			if unmarshal, ok := interface{}(m.QuotaReport).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.QuotaReport); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-package planner
+package ledger
 
 import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 

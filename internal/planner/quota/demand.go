@@ -1,0 +1,174 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// use is a waiter or a holder of shard.
+type use struct {
+	*ledgerpb.QuotaUse
+	shard  *allotment
+	amount ledger.QuotaAmount
+}
+
+// sortUses returns the result of listUses for all reports, in the order of compare.
+func (d *division) sortUses(listUses func(*ledgerpb.QuotaReport) []*ledgerpb.QuotaUse, compare func(a, b use) int) (uses []use) {
+	for _, shard := range d.shards {
+		for _, listed := range listUses(shard.report) {
+			uses = append(uses, use{listed, shard, d.decodeAmount(listed.Amount)})
+		}
+	}
+	slices.SortStableFunc(uses, compare)
+	return uses
+}
+
+// serveWaiters serves the waiters of all shards as one queue, by the rules of a single shard. It reports whether tasks must yield.
+func (d *division) serveWaiters() (hasClaim bool) {
+	queue := d.sortUses((*ledgerpb.QuotaReport).GetWaiters, func(a, b use) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Rank, b.Rank))
+	})
+	var claimants []use
+	var blocked *use
+	var blockedWait int64
+	for _, waiter := range queue {
+		if len(claimants) > 0 && waiter.Priority < claimants[0].Priority {
+			break
+		}
+		hasFirstPriority := blocked == nil || waiter.Priority == blocked.Priority
+		mayOvertake := blocked == nil || waiter.Duration <= blockedWait && (hasFirstPriority || waiter.HasStarted)
+		// After a claim, the spare quota includes what is not free yet.
+		fits := len(claimants) == 0 && waiter.amount.FitsIn(d.spare)
+		switch {
+		case fits && (mayOvertake || waiter.HasPlacement && waiter.Priority == umbrav1.Priority_PRIORITY_CRITICAL):
+			d.allotSpare(waiter.shard, waiter.amount)
+			waiter.shard.hasGrant = true
+		case !fits && waiter.HasPlacement && hasFirstPriority && d.selectVictims(waiter):
+			d.allotSpare(waiter.shard, waiter.amount)
+			waiter.shard.claimed, claimants = waiter.shard.claimed.Plus(waiter.amount), append(claimants, waiter)
+		case blocked == nil && waiter.Priority != OverrunPriority:
+			blocked, blockedWait = &waiter, d.estimateWait(waiter)
+		}
+	}
+	if len(claimants) > 0 {
+		d.reclaimQuota(claimants)
+	} else if blocked != nil {
+		d.collectQuota(*blocked)
+	}
+	return len(claimants) > 0
+}
+
+// collectQuota gives waiter, which does not fit, the spare quota and then what the other shards free.
+// They would otherwise reuse that, also for a task that does not wait yet, such as the next stage of a pipeline.
+func (d *division) collectQuota(waiter use) {
+	shortfall := waiter.amount.ExcessOver(d.spare).Min(waiter.amount)
+	d.allotSpare(waiter.shard, waiter.amount.Minus(shortfall))
+	for _, shard := range d.shards {
+		if shard != waiter.shard && !shard.hasGrant {
+			shard.withholdFreedQuota(shortfall, waiter.Priority)
+		}
+	}
+}
+
+// estimateWait returns in how many milliseconds the listed holders have freed enough for waiter. It assumes that the others end now.
+func (d *division) estimateWait(waiter use) int64 {
+	free := d.spare
+	for _, shard := range d.shards {
+		free = free.Plus(shard.need)
+	}
+	for _, holder := range d.sortUses((*ledgerpb.QuotaReport).GetHolders, func(a, b use) int { return cmp.Compare(b.Duration, a.Duration) }) {
+		if free = free.Minus(holder.amount); !waiter.amount.FitsIn(free) {
+			return holder.Duration
+		}
+	}
+	return 0
+}
+
+// selectVictims adds the quota of holders to the spare quota until claimant fits. If that is impossible, it returns false and changes nothing.
+func (d *division) selectVictims(claimant use) bool {
+	var victims []use
+	for !claimant.amount.FitsIn(d.spare) {
+		victim, isFound := d.findNextVictim(claimant)
+		if !isFound {
+			break
+		}
+		victim.shard.victimCount++
+		d.allotSpare(victim.shard, ledger.QuotaAmount{}.Minus(victim.amount))
+		victims = append(victims, victim)
+	}
+	fits := claimant.amount.FitsIn(d.spare)
+	// Tasks yield whole, so a later victim may spare an earlier one. A shard evicts in its own order, so only its last one can be spared.
+	for _, victim := range slices.Backward(victims) {
+		shard := victim.shard
+		if !fits || victim.QuotaUse == shard.report.Holders[shard.victimCount-1] && claimant.amount.FitsIn(d.spare.Minus(victim.amount)) {
+			shard.victimCount--
+			d.allotSpare(shard, victim.amount)
+		}
+	}
+	return fits
+}
+
+// findNextVictim returns the best of the shards' next holders from which claimant may take quota.
+func (d *division) findNextVictim(claimant use) (best use, isFound bool) {
+	for _, shard := range append([]*allotment{claimant.shard}, d.shards...) {
+		if shard.victimCount == len(shard.report.Holders) {
+			continue
+		}
+		holder := shard.report.Holders[shard.victimCount]
+		if holder.Priority <= GetMaxVictimPriority(claimant.Priority) && (!isFound || computeYieldOrder(holder) < computeYieldOrder(best.QuotaUse)) {
+			best, isFound = use{holder, shard, d.decodeAmount(holder.Amount)}, true
+		}
+	}
+	return best, isFound
+}
+
+// computeYieldOrder is lowest for a holder that already yields, so that each round chooses
+// the same victims. Then comes the lower priority, and within one a task that loses no work.
+func computeYieldOrder(holder *ledgerpb.QuotaUse) int {
+	switch {
+	case holder.IsReleasing:
+		return -1
+	case holder.MustStop:
+		return 2*int(holder.Priority) + 1
+	}
+	return 2 * int(holder.Priority)
+}
+
+// GetMaxVictimPriority returns the highest priority from which a task of priority takes its tenant's quota.
+func GetMaxVictimPriority(priority umbrav1.Priority) umbrav1.Priority {
+	if priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		return umbrav1.Priority_PRIORITY_STANDARD
+	}
+	return OverrunPriority
+}
+
+// reclaimQuota has the selected victims yield, and keeps their quota for claimants, which have one priority.
+func (d *division) reclaimQuota(claimants []use) {
+	priority, slack := claimants[0].Priority, claimants[0].Slack
+	// A shard that is only in a failover may have unused quota.
+	isPostponed := d.lacksShard
+	var claimed ledger.QuotaAmount
+	for _, claimant := range claimants {
+		claimed, slack, isPostponed = claimed.Plus(claimant.amount), min(slack, claimant.Slack), isPostponed && claimant.CanAwaitFailover
+	}
+	for _, shard := range d.shards {
+		retained, maxPriority := shard.need.Minus(shard.claimed), priority
+		if !shard.claimed.IsZero() {
+			shard.command.HasClaim, maxPriority = true, priority-1
+		}
+		shard.addCeiling(retained, claimed, maxPriority)
+		if shard.victimCount > 0 && !isPostponed {
+			limit := d.decodeAmount(shard.report.Held)
+			for _, victim := range shard.report.Holders[:shard.victimCount] {
+				limit = limit.Minus(d.decodeAmount(victim.Amount))
+			}
+			shard.command.Reclaim = &ledgerpb.QuotaReclaim{
+				Limit: encodeLimit(limit, claimed), MaxPriority: GetMaxVictimPriority(priority), Slack: slack - RoundInterval,
+			}
+		}
+	}
+}
