@@ -105,13 +105,18 @@ func TestRecordRelease(t *testing.T) {
 
 	content := t.TempDir()
 	c.recordPages(content)
+	c.recordData(content, filepath.Join("testdata", *release+".zip"))
+}
+
+// recordData kills the nodes, and archives the directory content with their data, a backup and the credentials.
+func (c storedCluster) recordData(content, archivePath string) {
 	c.run("backup", "create", filepath.Join(content, "ledger.backup"))
 	for _, node := range c.stopNodes((*devcluster.Process).Kill) {
 		c.require(filepath.WalkDir(node.DataDirectory, removeSpecialFile))
 		c.require(os.CopyFS(filepath.Join(content, "data", node.Name), os.DirFS(node.DataDirectory)))
 	}
 	c.require(os.CopyFS(filepath.Join(content, "credentials"), os.DirFS(c.getServerCredentialsDirectory())))
-	file, err := os.OpenFile(filepath.Join("testdata", *release+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(archivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	c.require(err)
 	archive := zip.NewWriter(file)
 	c.require(errors.Join(archive.AddFS(os.DirFS(content)), archive.Close(), file.Close()))
@@ -133,14 +138,7 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			c := startCluster(t)
-			archive, err := zip.OpenReader(path)
-			c.require(err)
-			defer archive.Close()
-			content := t.TempDir()
-			c.require(os.CopyFS(content, archive))
-			storedDirectory, err := directory.Load(filepath.Join(content, "credentials"))
-			c.require(err)
-			c.replaceData(os.DirFS(content), storedDirectory)
+			content := c.openRecording(path)
 
 			c.checkFinishedWork()
 			require.WaitUntil(t, "the stored job resumes and commits a later output", func() bool {
@@ -148,7 +146,7 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 				return checkpoint.GetEpoch() > 1 && checkpoint.GetOutputCount() > 2
 			})
 			c.run("backup", "verify", filepath.Join(content, "ledger.backup"))
-			_, err = pki.LoadCredentials(filepath.Join(content, "credentials"))
+			_, err := pki.LoadCredentials(filepath.Join(content, "credentials"))
 			c.require(err)
 			if filepath.Base(path) != "0.1.0.zip" {
 				c.checkPipelineFinishes()
@@ -156,6 +154,19 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 			}
 		})
 	}
+}
+
+// openRecording restarts the nodes on the data in the archive at path, and returns the directory with its content.
+func (c storedCluster) openRecording(path string) string {
+	archive, err := zip.OpenReader(path)
+	c.require(err)
+	defer archive.Close()
+	content := c.t.TempDir()
+	c.require(os.CopyFS(content, archive))
+	storedDirectory, err := directory.Load(filepath.Join(content, "credentials"))
+	c.require(err)
+	c.replaceData(os.DirFS(content), storedDirectory)
+	return content
 }
 
 // replaceData restarts the nodes on stored data directories. They keep their new credentials, since stored ones expire.
