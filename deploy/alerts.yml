@@ -140,3 +140,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within a week."
           runbook: docs/monitoring.md#umbracertificateexpiring
+      - alert: UmbraArchiveLagging
+        expr: time() - max by (shard) (umbra_backup_archived_timestamp_seconds) > 90
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "No archive has the recent commits of shard {{ $labels.shard }}."
+          runbook: docs/monitoring.md#umbraarchivelagging

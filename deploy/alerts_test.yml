@@ -24,6 +24,9 @@ tests:
       - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 0x70}
       - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 0x70}
       - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 5184000x70}
+      # The archiver reports to one server.
+      - {series: 'umbra_backup_archived_timestamp_seconds{shard="0", instance="a"}', values: 0+60x70}
+      - {series: 'umbra_backup_archived_timestamp_seconds{shard="0", instance="b"}', values: 0x70}
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[70m])
         eval_time: 70m
@@ -54,6 +57,7 @@ tests:
       - {series: 'umbra_fleet_work_at_risk_watt_hours{shard="0", failure="cell"}', values: 3000x70}
       - {series: 'umbra_fleet_reserved_power_watts{shard="0"}', values: 2000x70}
       - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x70}
+      - {series: 'umbra_backup_archived_timestamp_seconds{shard="0", instance="a"}', values: 0+60x60 3600x9}
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 70m
@@ -76,3 +80,4 @@ tests:
           - {labels: '{alertname="UmbraTasksFailing", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraWorkAtRisk", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraCertificateExpiring", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraArchiveLagging", severity="warning"}', value: 1}

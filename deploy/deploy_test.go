@@ -14,7 +14,7 @@ import (
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	analyzer, err := exec.LookPath("systemd-analyze")
 	sandboxtest.SkipIfUnavailable(t, err)
-	for _, name := range []string{"umbra-server.service", "umbra-agent.service"} {
+	for _, name := range []string{"umbra-server.service", "umbra-agent.service", "umbra-backup.service"} {
 		unit, err := os.ReadFile(name)
 		if err != nil {
 			t.Fatal(err)

@@ -63,6 +63,9 @@ that the code had when they were written. Packages are below `internal/`, except
 | Environment values are encrypted | [sealed-values](sealed-values.md) | `cluster/seal` | Current |
 | New records wait until every server is upgraded | [upgrade-gate](upgrade-gate.md) | `cluster/directory`, `server` | Current |
 | A quota across shards is a bounded counter | [bounded-counter](bounded-counter.md) | `planner/quota` | Current |
+| New records wait until every server is upgraded | [upgrade-gate](upgrade-gate.md) | `cluster/directory`, `server` | Replaced by the next |
+| All nodes use one protocol version | [one-protocol-version](one-protocol-version.md) | `cluster/pki` | Current |
+| An archive keeps the change feed | [continuous-backup](continuous-backup.md) | `server/backup` | Current |
 | Routing among shards | [sharding](sharding.md) | `server` | Current |
 | Refusing requests cheaply | [overload](overload.md) | `server` | Current; the gate is now a pool of [admission](admission.md) |
 | The bounds on calls, and a quiet tenant beside a flood | [admission](admission.md) | `base/admission`, `shard` | Current |

@@ -2,18 +2,15 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/server"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 )
@@ -24,48 +21,36 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newBackupCreateCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "create FILE", Short: "Copy every shard into FILE while the cluster serves", Args: cobra.ExactArgs(1),
-		Long:    "Copy every shard into FILE, which is replaced only by a complete and verified backup.\nIt holds the cluster's signing keys, so protect it like a server's credentials.",
-		Example: "  umbra backup create ledger.backup",
-		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			path := arguments[0]
-			partial, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
-			if err != nil {
-				return err
-			}
-			defer func() { _ = partial.Cleanup() }()
-			if err := cluster.DownloadBackup(command.Context(), partial.File); err != nil {
-				return err
-			}
-			summaries, err := verifyBackup(partial.Name())
-			if err != nil {
-				return err
-			}
-			err = errors.Join(partial.CloseAtomicallyReplace(), durable.SyncDirectory(filepath.Dir(path)))
-			return printBackupSummaries(command, summaries, err)
-		}),
+	command := &cobra.Command{
+		Use: "create PATH", Short: "Copy every shard into a file, or continuously into an archive", Args: cobra.ExactArgs(1),
+		Long: `Copy every shard into the file PATH, which is replaced only by a complete and verified backup.
+With --follow, PATH is a directory, which also gets every later commit until the command is stopped.
+Either holds the cluster's signing keys, so protect it like a server's credentials.`,
+		Example: `  umbra backup create ledger.backup
+  umbra backup create --follow /var/lib/umbra-backup/archive`,
 	}
+	follows := command.Flags().Bool("follow", false, "keep running, and archive each commit within a second")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		path := arguments[0]
+		if *follows {
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return backup.Archiver{Cluster: cluster.Client, Directory: path, Logger: logger, MinSegmentBytes: backup.DefaultMinSegmentBytes}.Run(command.Context())
+		}
+		summaries, err := backup.Create(command.Context(), cluster.Client, path, filepath.Dir(path))
+		return printBackupSummaries(command, summaries, err)
+	})
+	return command
 }
 
 func newBackupVerifyCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "verify FILE", Short: "Check that a backup can be restored; needs no cluster", Args: cobra.ExactArgs(1),
+		Use: "verify PATH", Short: "Check that a backup or an archive can be restored; needs no cluster", Args: cobra.ExactArgs(1),
 		Example: "  umbra backup verify ledger.backup",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			summaries, err := verifyBackup(arguments[0])
+			summaries, err := backup.Verify(arguments[0])
 			return printBackupSummaries(command, summaries, err)
 		},
 	}
-}
-
-func verifyBackup(path string) ([]backup.ShardSummary, error) {
-	file, err := backup.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return file.Verify()
 }
 
 func printBackupSummaries(command *cobra.Command, summaries []backup.ShardSummary, err error) error {
@@ -79,10 +64,10 @@ func printBackupSummaries(command *cobra.Command, summaries []backup.ShardSummar
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restore FILE", Short: "Fill the empty data directory of a stopped server from a backup", Args: cobra.ExactArgs(1),
+		Use: "restore PATH", Short: "Fill the empty data directory of a stopped server from a backup or an archive", Args: cobra.ExactArgs(1),
 		Long: `Stop every server and move its data directory aside. Run this on each server, and
 start them. Once "umbra backup report" shows an inventory from every cell, run
-"umbra backup finish". Changes since the backup are lost.
+"umbra backup finish". Changes that the backup or archive lacks are lost.
 
 If a host is gone or has a new address, pass the same --servers on every server.`,
 		Example: `  umbra backup restore ledger.backup --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data
@@ -93,6 +78,7 @@ If a host is gone or has a new address, pass the same --servers on every server.
 	addServerDirectoryFlags(command, &config)
 	var options server.RestoreOptions
 	command.Flags().StringVar(&options.Name, "name", "", "also issue the credentials of the server with this `name`, if it has none")
+	command.Flags().BoolVar(&options.KeepsTokens, "keep-tokens", false, "keep the tokens valid although no credentials survive; only if the archive was current when the servers were lost")
 	servers := command.Flags().StringSlice("servers", nil, "every server of the restored cluster, as `NAME=HOST:PORT` (default: the same as before)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Servers, err = parseServers(*servers); err != nil {
@@ -103,6 +89,9 @@ If a host is gone or has a new address, pass the same --servers on every server.
 			return err
 		}
 		defer file.Close()
+		if options.KeepsTokens && !file.IsArchive() {
+			return fmt.Errorf("--keep-tokens needs an archive, and %s is a backup file, which lacks later revocations", arguments[0])
+		}
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
 		shards, otherServers, err := server.RestoreBackup(command.Context(), config, file, options)
 		return printResponse(command, map[string]any{"restoredShards": shards, "otherRequiredServers": otherServers}, err, func(rows *table) {

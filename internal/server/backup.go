@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
@@ -45,6 +47,8 @@ type backupService struct {
 	// lifetime lets a restore outlast the call that began it.
 	lifetime context.Context
 	finishes singleflight.Group
+	// archivedUntil has the last ReadChangesRequest.ArchivedUntil of each shard, in Unix milliseconds.
+	archivedUntil [directory.MaxShards]atomic.Int64
 }
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {

@@ -28,6 +28,8 @@ type RestoreOptions struct {
 	Name string
 	// Servers, if set, replaces the cluster's servers. Every server must be restored with the same list.
 	Servers []*directorypb.Server
+	// KeepsTokens is the operator's statement that no token was revoked after the archive's last commit.
+	KeepsTokens bool
 }
 
 // RestoreBackup fills the empty data directory of a stopped server with the
@@ -50,7 +52,9 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 	restored.RaiseGenerations(now)
 	if known == file.Directory() {
 		// Any token may have been revoked since the backup. A server with a surviving copy knows which, and replaces this one.
-		restored.InvalidateTokens(now)
+		if !options.KeepsTokens {
+			restored.InvalidateTokens(now)
+		}
 	} else {
 		restored.LeadOlderCopies(known, file.Directory())
 		restored.KeepUntimedAssignments(file.Directory(), now)
@@ -126,11 +130,8 @@ func restoreShard(ctx context.Context, config Config, file *backup.File, shardID
 	if err := cmp.Or(durable.CreateDirectory(path), markRecovery(path)); err != nil {
 		return err
 	}
-	// A shard that was added after the backup starts from an empty store. Its cells have seen a history too.
-	if shardID < file.Manifest.ShardCount {
-		if err := file.InstallShard(vfs.Default, shardID, path); err != nil {
-			return err
-		}
+	if err := file.InstallShard(vfs.Default, shardID, path); err != nil {
+		return err
 	}
 	return beginNewHistory(ctx, config, shardID)
 }

@@ -258,9 +258,9 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{policyClient: s.policies})
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
 	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{localReplicas: s.localReplicas, ledgerClock: s.ledgerClock, policies: s.policies, platforms: s.platforms})
-	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{
-		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, submissions: s.submissions, lifetime: s.lifetime,
-	})
+	backups := &backupService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, submissions: s.submissions, lifetime: s.lifetime}
+	umbrav1.RegisterBackupServiceServer(s.gateway, backups)
+	s.metrics.registry.MustRegister(backups)
 	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{name: s.name, router: s.router})
 	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, renewals: &s.renewals, checkValidity: s.checkValidity})
 	serverpb.RegisterControlServiceServer(s.gateway, &controlService{

@@ -51,6 +51,16 @@ func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCoun
 	return data, changeCount, err
 }
 
+// decodeBatch returns the storepb.Batch in data without its transactions, and their encodings.
+func decodeBatch(data []byte) (*storepb.Batch, [][]byte, error) {
+	batch := &storepb.Batch{}
+	encodedTransactions, err := ledger.DecodeExcept(batch, data, ledger.BatchTransactionsField, nil)
+	if err == nil && (batch.FormatVersion < store.InlineFormatVersion || batch.FormatVersion > BatchFormatVersion) {
+		err = fmt.Errorf("batch has version=%d, expected 1 to %d: %w", batch.FormatVersion, BatchFormatVersion, store.ErrUnsupportedFormat)
+	}
+	return batch, encodedTransactions, err
+}
+
 // applyEntry applies a committed entry and releases its effects. The leader has
 // applied its own entries already.
 func (c *Core) applyEntry(event consensus.Event) (err error) {
@@ -86,14 +96,10 @@ func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 // gaps, and their proposer accepted each transaction, so the two have diverged, and
 // skipping it would drop a decision that may have been acknowledged.
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
-	batch := &storepb.Batch{}
 	prefetch.Slice(event.Data)
-	encodedTransactions, err := ledger.DecodeExcept(batch, event.Data, ledger.BatchTransactionsField, nil)
+	batch, encodedTransactions, err := decodeBatch(event.Data)
 	if err != nil {
 		return nil, err
-	}
-	if batch.FormatVersion < store.InlineFormatVersion || batch.FormatVersion > BatchFormatVersion {
-		return nil, fmt.Errorf("batch has version=%d, expected 1 to %d: %w", batch.FormatVersion, BatchFormatVersion, store.ErrUnsupportedFormat)
 	}
 	first := &ledgerpb.Transaction{}
 	if len(encodedTransactions) > 0 {

@@ -108,6 +108,8 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 
 func queryStore(records *store.Store, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) (err error) {
 	switch kind := query.Kind.(type) {
+	case *shardpb.Query_FeedAfter:
+		result.FeedBatches, result.FeedSequence, err = records.ReadFeedBatches(kind.FeedAfter)
 	case *shardpb.Query_Task:
 		task, err := addStoredTask(records, kind.Task, result)
 		if task == nil {

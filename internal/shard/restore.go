@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +18,9 @@ import (
 )
 
 // The functions of this file work on the directory of a stopped replica.
+
+// maxUnwrittenBytes bounds the batches that a replay holds in memory.
+const maxUnwrittenBytes = 8 << 20
 
 // InstallSnapshot replaces the replica's store with a store snapshot.
 func InstallSnapshot(fs vfs.FS, directory string, snapshot io.Reader) error {
@@ -44,14 +50,9 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string, markerKe
 		return err
 	}
 	return useStore(fs, directory, func(opened *store.Store) error {
-		state := ledger.NewState()
-		position, err := opened.Load(func(records ledger.StoredRecords) { state.LoadStored(records, runConcurrently) })
+		state, position, err := loadState(opened)
 		if err != nil {
 			return err
-		}
-		if position.Index == 0 {
-			// The store is new. Its first entry follows the membership that Bootstrap writes.
-			position = consensus.Position{Term: 1, Index: 2}
 		}
 		transactions := replication.PlanRestore(state, now, platforms)
 		for _, key := range markerKeys {
@@ -68,6 +69,70 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string, markerKe
 		}
 		return nil
 	})
+}
+
+// Replay applies batches, which are log entries in their order, to the replica's store. It skips those that the store has.
+func Replay(fs vfs.FS, directory string, batches iter.Seq2[[]byte, error]) error {
+	return useStore(fs, directory, func(opened *store.Store) error {
+		state, position, err := loadState(opened)
+		if err != nil {
+			return err
+		}
+		unwrittenBytes := 0
+		for data, err := range batches {
+			if err != nil {
+				return err
+			}
+			changes, err := replayBatch(state, data)
+			if err != nil {
+				return fmt.Errorf("replay the batch after sequence=%d: %w", state.Sequence(), err)
+			}
+			if len(changes) > 0 {
+				opened.Append(store.Commit{Position: position, Data: data, Changes: changes})
+			}
+			if unwrittenBytes += len(data); unwrittenBytes >= maxUnwrittenBytes {
+				if err := opened.WaitUntilWritten(context.Background(), state.Sequence()); err != nil {
+					return err
+				}
+				unwrittenBytes = 0
+			}
+		}
+		return nil
+	})
+}
+
+// replayBatch applies an encoded storepb.Batch, unless state has it.
+func replayBatch(state *ledger.State, data []byte) (changes []*ledger.Change, _ error) {
+	_, encodedTransactions, err := decodeBatch(data)
+	if err != nil {
+		return nil, err
+	}
+	for _, encoded := range encodedTransactions {
+		transaction, liveTasks, err := state.DecodeTransaction(encoded, nil)
+		if err != nil || transaction.Sequence <= state.Sequence() {
+			return nil, err
+		}
+		state.RestoreSpecs(transaction)
+		change, err := state.ApplyCommitted(transaction)
+		if err != nil {
+			return nil, err
+		}
+		state.Compact(liveTasks)
+		change.Encoded = encoded
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// loadState returns the live records of opened, and the log position for further commits.
+func loadState(opened *store.Store) (*ledger.State, consensus.Position, error) {
+	state := ledger.NewState()
+	position, err := opened.Load(func(records ledger.StoredRecords) { state.LoadStored(records, runConcurrently) })
+	if position.Index == 0 {
+		// The store is new. Its first entry follows the membership that Bootstrap writes.
+		position = consensus.Position{Term: 1, Index: 2}
+	}
+	return state, position, err
 }
 
 func useStore(fs vfs.FS, directory string, use func(*store.Store) error) error {

@@ -24,6 +24,8 @@ const (
 	feedSegments = 8
 	// feedReadBytes ends one read of the feed from Pebble.
 	feedReadBytes = 1 << 20
+	// feedBatchesBytes bounds a result of ReadFeedBatches that has several batches.
+	feedBatchesBytes = 4 << 20
 )
 
 // ErrCursorExpired means that the change feed no longer holds the requested transactions.
@@ -123,6 +125,32 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 		return nil, errExpired
 	}
 	return transactions, err
+}
+
+// ReadFeedBatches returns the written log entries from the one with sequence after+1 on, as the leader
+// encoded them, and their last sequence. It ends before a gap, which a restore leaves in the sequences.
+func (s *Store) ReadFeedBatches(after uint64) (batches [][]byte, lastSequence uint64, err error) {
+	if after == s.WrittenSequence() {
+		return nil, after, nil
+	}
+	lastSequence, byteCount := after, 0
+	err = s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, after+1), func(_, value []byte) (bool, error) {
+		transactions, err := ledger.DecodeExcept(&storepb.Batch{}, value, ledger.BatchTransactionsField, nil)
+		if err != nil {
+			return false, err
+		}
+		first := &ledgerpb.Transaction{}
+		byteCount += len(value)
+		if err := first.UnmarshalVT(transactions[0]); err != nil || first.Sequence > lastSequence+1 || len(batches) > 0 && byteCount > feedBatchesBytes {
+			return false, err
+		}
+		batches, lastSequence = append(batches, slices.Clone(value)), first.Sequence+uint64(len(transactions))-1
+		return true, nil
+	})
+	if err == nil && len(batches) == 0 {
+		err = fmt.Errorf("the feed has no transaction %d: %w", after+1, ErrCursorExpired)
+	}
+	return batches, lastSequence, err
 }
 
 // listRecentCommits returns the commits with about recentCapacity transactions from sequence after+1.

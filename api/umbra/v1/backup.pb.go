@@ -103,6 +103,148 @@ func (x *CreateBackupResponse) GetData() []byte {
 	return nil
 }
 
+type ReadChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The sequence of the previous response. If unset, the response has no batch, and the shard's present sequence.
+	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// The revision of the directory that the caller has.
+	DirectoryRevision uint64 `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
+	// The last complete_until that the caller has stored durably. The server reports it as a metric.
+	ArchivedUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=archived_until,json=archivedUntil,proto3" json:"archived_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesRequest) Reset() {
+	*x = ReadChangesRequest{}
+	mi := &file_umbra_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesRequest) ProtoMessage() {}
+
+func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadChangesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetDirectoryRevision() uint64 {
+	if x != nil {
+		return x.DirectoryRevision
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetArchivedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ArchivedUntil
+	}
+	return nil
+}
+
+type ReadChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque log entries.
+	Batches  [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	Sequence uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The cluster's opaque directory, with its keys. Empty unless it is newer than directory_revision.
+	Directory []byte `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Every commit before this time is in this response or an earlier one. Unset if more batches are ready.
+	CompleteUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangesResponse) Reset() {
+	*x = ReadChangesResponse{}
+	mi := &file_umbra_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangesResponse) ProtoMessage() {}
+
+func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadChangesResponse) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReadChangesResponse) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetCompleteUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return nil
+}
+
 type GetRestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -111,7 +253,7 @@ type GetRestoreRequest struct {
 
 func (x *GetRestoreRequest) Reset() {
 	*x = GetRestoreRequest{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[2]
+	mi := &file_umbra_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +265,7 @@ func (x *GetRestoreRequest) String() string {
 func (*GetRestoreRequest) ProtoMessage() {}
 
 func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[2]
+	mi := &file_umbra_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +278,7 @@ func (x *GetRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 type GetRestoreResponse struct {
@@ -149,7 +291,7 @@ type GetRestoreResponse struct {
 
 func (x *GetRestoreResponse) Reset() {
 	*x = GetRestoreResponse{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[3]
+	mi := &file_umbra_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +303,7 @@ func (x *GetRestoreResponse) String() string {
 func (*GetRestoreResponse) ProtoMessage() {}
 
 func (x *GetRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[3]
+	mi := &file_umbra_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +316,7 @@ func (x *GetRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRestoreResponse) GetReports() []*RestoreReport {
@@ -194,7 +336,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[4]
+	mi := &file_umbra_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +348,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[4]
+	mi := &file_umbra_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +361,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FinishRestoreRequest) GetForce() bool {
@@ -238,7 +380,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[5]
+	mi := &file_umbra_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +392,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[5]
+	mi := &file_umbra_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +405,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FinishRestoreResponse) GetReports() []*RestoreReport {
@@ -306,7 +448,7 @@ type RestoreReport struct {
 
 func (x *RestoreReport) Reset() {
 	*x = RestoreReport{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[6]
+	mi := &file_umbra_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +460,7 @@ func (x *RestoreReport) String() string {
 func (*RestoreReport) ProtoMessage() {}
 
 func (x *RestoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[6]
+	mi := &file_umbra_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +473,7 @@ func (x *RestoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
 func (*RestoreReport) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreReport) GetShard() uint32 {
@@ -429,7 +571,7 @@ type TaskName struct {
 
 func (x *TaskName) Reset() {
 	*x = TaskName{}
-	mi := &file_umbra_v1_backup_proto_msgTypes[7]
+	mi := &file_umbra_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +583,7 @@ func (x *TaskName) String() string {
 func (*TaskName) ProtoMessage() {}
 
 func (x *TaskName) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_backup_proto_msgTypes[7]
+	mi := &file_umbra_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +596,7 @@ func (x *TaskName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskName.ProtoReflect.Descriptor instead.
 func (*TaskName) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskName) GetTenant() string {
@@ -478,7 +620,18 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\x15umbra/v1/backup.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
 	"\x13CreateBackupRequest\"*\n" +
 	"\x14CreateBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x13\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xc1\x01\n" +
+	"\x12ReadChangesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12-\n" +
+	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12A\n" +
+	"\x0earchived_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rarchivedUntilB\b\n" +
+	"\x06_after\"\xac\x01\n" +
+	"\x13ReadChangesResponse\x12\x18\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\tdirectory\x18\x03 \x01(\fR\tdirectory\x12A\n" +
+	"\x0ecomplete_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rcompleteUntil\"\x13\n" +
 	"\x11GetRestoreRequest\"G\n" +
 	"\x12GetRestoreResponse\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.umbra.v1.RestoreReportR\areports\",\n" +
@@ -506,9 +659,10 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\bTaskName\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId2\xfb\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId2\xc7\x02\n" +
 	"\rBackupService\x12O\n" +
-	"\fCreateBackup\x12\x1d.umbra.v1.CreateBackupRequest\x1a\x1e.umbra.v1.CreateBackupResponse0\x01\x12G\n" +
+	"\fCreateBackup\x12\x1d.umbra.v1.CreateBackupRequest\x1a\x1e.umbra.v1.CreateBackupResponse0\x01\x12J\n" +
+	"\vReadChanges\x12\x1c.umbra.v1.ReadChangesRequest\x1a\x1d.umbra.v1.ReadChangesResponse\x12G\n" +
 	"\n" +
 	"GetRestore\x12\x1b.umbra.v1.GetRestoreRequest\x1a\x1c.umbra.v1.GetRestoreResponse\x12P\n" +
 	"\rFinishRestore\x12\x1e.umbra.v1.FinishRestoreRequest\x1a\x1f.umbra.v1.FinishRestoreResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
@@ -525,40 +679,46 @@ func file_umbra_v1_backup_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_backup_proto_rawDescData
 }
 
-var file_umbra_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_umbra_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_umbra_v1_backup_proto_goTypes = []any{
 	(*CreateBackupRequest)(nil),   // 0: umbra.v1.CreateBackupRequest
 	(*CreateBackupResponse)(nil),  // 1: umbra.v1.CreateBackupResponse
-	(*GetRestoreRequest)(nil),     // 2: umbra.v1.GetRestoreRequest
-	(*GetRestoreResponse)(nil),    // 3: umbra.v1.GetRestoreResponse
-	(*FinishRestoreRequest)(nil),  // 4: umbra.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil), // 5: umbra.v1.FinishRestoreResponse
-	(*RestoreReport)(nil),         // 6: umbra.v1.RestoreReport
-	(*TaskName)(nil),              // 7: umbra.v1.TaskName
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*ReadChangesRequest)(nil),    // 2: umbra.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),   // 3: umbra.v1.ReadChangesResponse
+	(*GetRestoreRequest)(nil),     // 4: umbra.v1.GetRestoreRequest
+	(*GetRestoreResponse)(nil),    // 5: umbra.v1.GetRestoreResponse
+	(*FinishRestoreRequest)(nil),  // 6: umbra.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil), // 7: umbra.v1.FinishRestoreResponse
+	(*RestoreReport)(nil),         // 8: umbra.v1.RestoreReport
+	(*TaskName)(nil),              // 9: umbra.v1.TaskName
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_umbra_v1_backup_proto_depIdxs = []int32{
-	6,  // 0: umbra.v1.GetRestoreResponse.reports:type_name -> umbra.v1.RestoreReport
-	6,  // 1: umbra.v1.FinishRestoreResponse.reports:type_name -> umbra.v1.RestoreReport
-	8,  // 2: umbra.v1.RestoreReport.backup_time:type_name -> google.protobuf.Timestamp
-	8,  // 3: umbra.v1.RestoreReport.restore_time:type_name -> google.protobuf.Timestamp
-	8,  // 4: umbra.v1.RestoreReport.finish_time:type_name -> google.protobuf.Timestamp
-	7,  // 5: umbra.v1.RestoreReport.newer_checkpoints:type_name -> umbra.v1.TaskName
-	7,  // 6: umbra.v1.RestoreReport.ended_tasks:type_name -> umbra.v1.TaskName
-	7,  // 7: umbra.v1.RestoreReport.unknown_tasks:type_name -> umbra.v1.TaskName
-	7,  // 8: umbra.v1.RestoreReport.lost_checkpoints:type_name -> umbra.v1.TaskName
-	7,  // 9: umbra.v1.RestoreReport.may_run_again:type_name -> umbra.v1.TaskName
-	0,  // 10: umbra.v1.BackupService.CreateBackup:input_type -> umbra.v1.CreateBackupRequest
-	2,  // 11: umbra.v1.BackupService.GetRestore:input_type -> umbra.v1.GetRestoreRequest
-	4,  // 12: umbra.v1.BackupService.FinishRestore:input_type -> umbra.v1.FinishRestoreRequest
-	1,  // 13: umbra.v1.BackupService.CreateBackup:output_type -> umbra.v1.CreateBackupResponse
-	3,  // 14: umbra.v1.BackupService.GetRestore:output_type -> umbra.v1.GetRestoreResponse
-	5,  // 15: umbra.v1.BackupService.FinishRestore:output_type -> umbra.v1.FinishRestoreResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 0: umbra.v1.ReadChangesRequest.archived_until:type_name -> google.protobuf.Timestamp
+	10, // 1: umbra.v1.ReadChangesResponse.complete_until:type_name -> google.protobuf.Timestamp
+	8,  // 2: umbra.v1.GetRestoreResponse.reports:type_name -> umbra.v1.RestoreReport
+	8,  // 3: umbra.v1.FinishRestoreResponse.reports:type_name -> umbra.v1.RestoreReport
+	10, // 4: umbra.v1.RestoreReport.backup_time:type_name -> google.protobuf.Timestamp
+	10, // 5: umbra.v1.RestoreReport.restore_time:type_name -> google.protobuf.Timestamp
+	10, // 6: umbra.v1.RestoreReport.finish_time:type_name -> google.protobuf.Timestamp
+	9,  // 7: umbra.v1.RestoreReport.newer_checkpoints:type_name -> umbra.v1.TaskName
+	9,  // 8: umbra.v1.RestoreReport.ended_tasks:type_name -> umbra.v1.TaskName
+	9,  // 9: umbra.v1.RestoreReport.unknown_tasks:type_name -> umbra.v1.TaskName
+	9,  // 10: umbra.v1.RestoreReport.lost_checkpoints:type_name -> umbra.v1.TaskName
+	9,  // 11: umbra.v1.RestoreReport.may_run_again:type_name -> umbra.v1.TaskName
+	0,  // 12: umbra.v1.BackupService.CreateBackup:input_type -> umbra.v1.CreateBackupRequest
+	2,  // 13: umbra.v1.BackupService.ReadChanges:input_type -> umbra.v1.ReadChangesRequest
+	4,  // 14: umbra.v1.BackupService.GetRestore:input_type -> umbra.v1.GetRestoreRequest
+	6,  // 15: umbra.v1.BackupService.FinishRestore:input_type -> umbra.v1.FinishRestoreRequest
+	1,  // 16: umbra.v1.BackupService.CreateBackup:output_type -> umbra.v1.CreateBackupResponse
+	3,  // 17: umbra.v1.BackupService.ReadChanges:output_type -> umbra.v1.ReadChangesResponse
+	5,  // 18: umbra.v1.BackupService.GetRestore:output_type -> umbra.v1.GetRestoreResponse
+	7,  // 19: umbra.v1.BackupService.FinishRestore:output_type -> umbra.v1.FinishRestoreResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_backup_proto_init() }
@@ -566,13 +726,14 @@ func file_umbra_v1_backup_proto_init() {
 	if File_umbra_v1_backup_proto != nil {
 		return
 	}
+	file_umbra_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_backup_proto_rawDesc), len(file_umbra_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	BackupService_CreateBackup_FullMethodName  = "/umbra.v1.BackupService/CreateBackup"
+	BackupService_ReadChanges_FullMethodName   = "/umbra.v1.BackupService/ReadChanges"
 	BackupService_GetRestore_FullMethodName    = "/umbra.v1.BackupService/GetRestore"
 	BackupService_FinishRestore_FullMethodName = "/umbra.v1.BackupService/FinishRestore"
 )
@@ -32,6 +33,8 @@ const (
 type BackupServiceClient interface {
 	// CreateBackup streams a backup file while the cluster serves.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CreateBackupResponse], error)
+	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, or was restored.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// GetRestore reports on the last restore.
 	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error)
 	// FinishRestore lets jobs with state resume, and cells delete what the ledger does not list.
@@ -65,6 +68,16 @@ func (c *backupServiceClient) CreateBackup(ctx context.Context, in *CreateBackup
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupClient = grpc.ServerStreamingClient[CreateBackupResponse]
 
+func (c *backupServiceClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChangesResponse)
+	err := c.cc.Invoke(ctx, BackupService_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupServiceClient) GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetRestoreResponse)
@@ -93,6 +106,8 @@ func (c *backupServiceClient) FinishRestore(ctx context.Context, in *FinishResto
 type BackupServiceServer interface {
 	// CreateBackup streams a backup file while the cluster serves.
 	CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error
+	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, or was restored.
+	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// GetRestore reports on the last restore.
 	GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error)
 	// FinishRestore lets jobs with state resume, and cells delete what the ledger does not list.
@@ -109,6 +124,9 @@ type UnimplementedBackupServiceServer struct{}
 
 func (UnimplementedBackupServiceServer) CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method CreateBackup not implemented")
+}
+func (UnimplementedBackupServiceServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
 }
 func (UnimplementedBackupServiceServer) GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestore not implemented")
@@ -147,6 +165,24 @@ func _BackupService_CreateBackup_Handler(srv interface{}, stream grpc.ServerStre
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupServer = grpc.ServerStreamingServer[CreateBackupResponse]
+
+func _BackupService_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _BackupService_GetRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRestoreRequest)
@@ -191,6 +227,10 @@ var BackupService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "umbra.v1.BackupService",
 	HandlerType: (*BackupServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReadChanges",
+			Handler:    _BackupService_ReadChanges_Handler,
+		},
 		{
 			MethodName: "GetRestore",
 			Handler:    _BackupService_GetRestore_Handler,

@@ -1,8 +1,9 @@
 // Package backup writes, verifies and restores backups of the ledger.
 //
-// A backup is a ZIP archive, whose checksums cover every entry: manifest.json,
+// A backup is a ZIP file, whose checksums cover every entry: manifest.json,
 // which includes the cluster directory and so its secrets, and one store
-// snapshot for each shard. Checkpoint data stays on the cells.
+// snapshot for each shard. Checkpoint data stays on the cells. An archive adds
+// the commits that follow a backup.
 package backup
 
 import (
@@ -60,14 +61,23 @@ func Write(destination io.Writer, source directory.Directory, writeSnapshot func
 	return archive.Close()
 }
 
-// File is an open backup.
+// File is an open backup or archive.
 type File struct {
-	Manifest *backuppb.Manifest
-	archive  *zip.ReadCloser
+	// Manifest has the newest directory of an archive.
+	Manifest     *backuppb.Manifest
+	archive      *zip.ReadCloser
+	segmentPaths []string
 }
 
-// Open reads the manifest of the backup at path.
+// Open reads the manifest of the backup file or archive at path.
 func Open(path string) (*File, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return openArchive(path)
+	}
+	return openFile(path)
+}
+
+func openFile(path string) (*File, error) {
 	archive, err := zip.OpenReader(path)
 	if errors.Is(err, zip.ErrFormat) {
 		return nil, fmt.Errorf("%s is truncated or is not a backup: %w", path, err)
@@ -105,6 +115,9 @@ func (f *File) OpenSnapshot(shardID uint32) (io.ReadCloser, error) {
 	return f.archive.Open(makeSnapshotEntryName(shardID))
 }
 
+// IsArchive reports whether f has the commits that followed its backup.
+func (f *File) IsArchive() bool { return len(f.segmentPaths) > 0 }
+
 // Close closes the file.
 func (f *File) Close() error { return f.archive.Close() }
 
@@ -120,8 +133,8 @@ type ShardSummary struct {
 // Verify installs each snapshot in a temporary store, as a restore would, and
 // checks that no cell of the resulting ledger is overcommitted.
 func (f *File) Verify() ([]ShardSummary, error) {
-	summaries := make([]ShardSummary, f.Manifest.ShardCount)
-	for shardID := range f.Manifest.ShardCount {
+	summaries := make([]ShardSummary, f.Directory().CountReadyShards())
+	for shardID := range uint32(len(summaries)) {
 		var err error
 		if summaries[shardID], err = f.verifyShard(shardID); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shardID, err)
@@ -152,7 +165,20 @@ func (f *File) verifyShard(shardID uint32) (summary ShardSummary, err error) {
 }
 
 // InstallShard writes the store of a shard into a replica's empty directory.
+// A shard that was added after the backup starts from an empty store.
 func (f *File) InstallShard(fs vfs.FS, shardID uint32, replicaDirectory string) error {
+	if shardID < f.Manifest.ShardCount {
+		if err := f.installSnapshot(fs, shardID, replicaDirectory); err != nil {
+			return err
+		}
+	}
+	if !f.IsArchive() {
+		return nil
+	}
+	return shard.Replay(fs, replicaDirectory, f.readBatches(shardID))
+}
+
+func (f *File) installSnapshot(fs vfs.FS, shardID uint32, replicaDirectory string) error {
 	snapshot, err := f.OpenSnapshot(shardID)
 	if err != nil {
 		return err

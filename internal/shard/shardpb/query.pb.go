@@ -55,6 +55,7 @@ type Query struct {
 	//	*Query_QuotaReport
 	//	*Query_QuotaLimitedTenants
 	//	*Query_RefusedCalls
+	//	*Query_FeedAfter
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -292,6 +293,15 @@ func (x *Query) GetRefusedCalls() bool {
 	return false
 }
 
+func (x *Query) GetFeedAfter() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_FeedAfter); ok {
+			return x.FeedAfter
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
@@ -403,6 +413,11 @@ type Query_RefusedCalls struct {
 	RefusedCalls bool `protobuf:"varint,120,opt,name=refused_calls,json=refusedCalls,proto3,oneof"`
 }
 
+type Query_FeedAfter struct {
+	// The batches of the change feed that follow this sequence.
+	FeedAfter uint64 `protobuf:"varint,340,opt,name=feed_after,json=feedAfter,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -442,6 +457,8 @@ func (*Query_QuotaReport) isQuery_Kind() {}
 func (*Query_QuotaLimitedTenants) isQuery_Kind() {}
 
 func (*Query_RefusedCalls) isQuery_Kind() {}
+
+func (*Query_FeedAfter) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -617,6 +634,9 @@ type QueryResult struct {
 	RefusedCalls []*ledgerpb.TaskCall `protobuf:"bytes,120,rep,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
 	// For a query without a kind: every task that finished before this time has expired.
 	ExpiryCutoff int64 `protobuf:"varint,121,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
+	// Encoded umbra.store.Batch messages, and the last sequence in them.
+	FeedBatches  [][]byte `protobuf:"bytes,340,rep,name=feed_batches,json=feedBatches,proto3" json:"feed_batches,omitempty"`
+	FeedSequence uint64   `protobuf:"varint,341,opt,name=feed_sequence,json=feedSequence,proto3" json:"feed_sequence,omitempty"`
 	// The time of a restore that still waits for an inventory, or 0.
 	PendingRestoreTime int64 `protobuf:"varint,126,opt,name=pending_restore_time,json=pendingRestoreTime,proto3" json:"pending_restore_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -796,6 +816,20 @@ func (x *QueryResult) GetRefusedCalls() []*ledgerpb.TaskCall {
 func (x *QueryResult) GetExpiryCutoff() int64 {
 	if x != nil {
 		return x.ExpiryCutoff
+	}
+	return 0
+}
+
+func (x *QueryResult) GetFeedBatches() [][]byte {
+	if x != nil {
+		return x.FeedBatches
+	}
+	return nil
+}
+
+func (x *QueryResult) GetFeedSequence() uint64 {
+	if x != nil {
+		return x.FeedSequence
 	}
 	return 0
 }
@@ -1161,7 +1195,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xdf\x06\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\x81\a\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1187,7 +1221,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x12$\n" +
 	"\fquota_report\x18\xf0\x01 \x01(\tH\x00R\vquotaReport\x124\n" +
 	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
-	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12!\n" +
+	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12 \n" +
+	"\n" +
+	"feed_after\x18\xd4\x02 \x01(\x04H\x00R\tfeedAfter\x12!\n" +
 	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kindJ\x04\by\x10z\"5\n" +
 	"\bTaskKeys\x12)\n" +
@@ -1196,7 +1232,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xeb\a\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb5\b\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1220,7 +1256,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
 	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\x12;\n" +
 	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\x12#\n" +
-	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x120\n" +
+	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x12\"\n" +
+	"\ffeed_batches\x18\xd4\x02 \x03(\fR\vfeedBatches\x12$\n" +
+	"\rfeed_sequence\x18\xd5\x02 \x01(\x04R\ffeedSequence\x120\n" +
 	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTimeJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
@@ -1351,6 +1389,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_QuotaReport)(nil),
 		(*Query_QuotaLimitedTenants)(nil),
 		(*Query_RefusedCalls)(nil),
+		(*Query_FeedAfter)(nil),
 	}
 	file_shard_shardpb_query_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -480,6 +480,20 @@ func (m *Query_QuotaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
+func (m *Query_FeedAfter) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_FeedAfter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedAfter))
+	i--
+	dAtA[i] = 0x15
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *TaskKeys) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -659,6 +673,24 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedSequence))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.FeedBatches) > 0 {
+		for iNdEx := len(m.FeedBatches) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FeedBatches[iNdEx])
+			copy(dAtA[i:], m.FeedBatches[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FeedBatches[iNdEx])))
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.QuotaReport != nil {
 		if vtmsg, ok := interface{}(m.QuotaReport).(interface {
@@ -1588,6 +1620,15 @@ func (m *Query_QuotaReport) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Query_FeedAfter) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedAfter))
+	return n
+}
 func (m *TaskKeys) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1805,6 +1846,15 @@ func (m *QueryResult) SizeVT() (n int) {
 			l = proto.Size(m.QuotaReport)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FeedBatches) > 0 {
+		for _, b := range m.FeedBatches {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FeedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2735,6 +2785,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Kind = &Query_QuotaReport{QuotaReport: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Query_FeedAfter{FeedAfter: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3814,6 +3884,57 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedBatches", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeedBatches = append(m.FeedBatches, make([]byte, postIndex-iNdEx))
+			copy(m.FeedBatches[len(m.FeedBatches)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedSequence", wireType)
+			}
+			m.FeedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -190,6 +190,131 @@ func (x *Manifest) GetDirectory() *directorypb.Directory {
 	return nil
 }
 
+// SegmentRecord is one record of an archive's segment. The first of each segment
+// has the format version, the directory and the sequence of every shard, and no batch.
+type SegmentRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Set if it is newer than that of the earlier records.
+	Directory     *directorypb.Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Shards        []*ShardChanges        `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentRecord) Reset() {
+	*x = SegmentRecord{}
+	mi := &file_server_backup_backuppb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRecord) ProtoMessage() {}
+
+func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_server_backup_backuppb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
+func (*SegmentRecord) Descriptor() ([]byte, []int) {
+	return file_server_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SegmentRecord) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *SegmentRecord) GetDirectory() *directorypb.Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *SegmentRecord) GetShards() []*ShardChanges {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Encoded umbra.store.Batch messages, without a gap after those of the earlier records.
+	Batches [][]byte `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The archive has the shard's transactions up to this one.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardChanges) Reset() {
+	*x = ShardChanges{}
+	mi := &file_server_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardChanges) ProtoMessage() {}
+
+func (x *ShardChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_server_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
+func (*ShardChanges) Descriptor() ([]byte, []int) {
+	return file_server_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardChanges) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 var File_server_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_server_backup_backuppb_backup_proto_rawDesc = "" +
@@ -206,7 +331,15 @@ const file_server_backup_backuppb_backup_proto_rawDesc = "" +
 	"created_at\x18\x02 \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x128\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory2j\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\"\xa4\x01\n" +
+	"\rSegmentRecord\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x122\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1a.umbra.backup.ShardChangesR\x06shards\"Z\n" +
+	"\fShardChanges\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\abatches\x18\x02 \x03(\fR\abatches\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence2j\n" +
 	"\x0fSnapshotService\x12W\n" +
 	"\fReadSnapshot\x12!.umbra.backup.ReadSnapshotRequest\x1a\".umbra.backup.ReadSnapshotResponse0\x01BAZ?github.com/kobalt-orbital/umbra/internal/server/backup/backuppbb\x06proto3"
 
@@ -222,22 +355,26 @@ func file_server_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_server_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_server_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_server_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_server_backup_backuppb_backup_proto_goTypes = []any{
 	(*ReadSnapshotRequest)(nil),   // 0: umbra.backup.ReadSnapshotRequest
 	(*ReadSnapshotResponse)(nil),  // 1: umbra.backup.ReadSnapshotResponse
 	(*Manifest)(nil),              // 2: umbra.backup.Manifest
-	(*directorypb.Directory)(nil), // 3: umbra.directory.Directory
+	(*SegmentRecord)(nil),         // 3: umbra.backup.SegmentRecord
+	(*ShardChanges)(nil),          // 4: umbra.backup.ShardChanges
+	(*directorypb.Directory)(nil), // 5: umbra.directory.Directory
 }
 var file_server_backup_backuppb_backup_proto_depIdxs = []int32{
-	3, // 0: umbra.backup.Manifest.directory:type_name -> umbra.directory.Directory
-	0, // 1: umbra.backup.SnapshotService.ReadSnapshot:input_type -> umbra.backup.ReadSnapshotRequest
-	1, // 2: umbra.backup.SnapshotService.ReadSnapshot:output_type -> umbra.backup.ReadSnapshotResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: umbra.backup.Manifest.directory:type_name -> umbra.directory.Directory
+	5, // 1: umbra.backup.SegmentRecord.directory:type_name -> umbra.directory.Directory
+	4, // 2: umbra.backup.SegmentRecord.shards:type_name -> umbra.backup.ShardChanges
+	0, // 3: umbra.backup.SnapshotService.ReadSnapshot:input_type -> umbra.backup.ReadSnapshotRequest
+	1, // 4: umbra.backup.SnapshotService.ReadSnapshot:output_type -> umbra.backup.ReadSnapshotResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_server_backup_backuppb_backup_proto_init() }
@@ -251,7 +388,7 @@ func file_server_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_server_backup_backuppb_backup_proto_rawDesc), len(file_server_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// changesDirectoryTimeout bounds the time by which an unavailable shard 0 delays the changes of another shard.
+const changesDirectoryTimeout = 250 * time.Millisecond
+
+func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadChangesRequest) (*umbrav1.ReadChangesResponse, error) {
+	if request.Shard >= s.loadView().ShardCount {
+		if current, err := s.readView(ctx); err != nil {
+			return nil, err
+		} else if request.Shard >= current.ShardCount {
+			return nil, status.Errorf(codes.OutOfRange, "shard is %d, expected less than %d", request.Shard, current.ShardCount)
+		}
+	}
+	if request.ArchivedUntil != nil {
+		s.archivedUntil[request.Shard].Store(request.ArchivedUntil.AsTime().UnixMilli())
+	}
+	query := &shardpb.Query{}
+	if request.After != nil {
+		query.Kind = &shardpb.Query_FeedAfter{FeedAfter: *request.After}
+	}
+	result, err := s.shards.Query(ctx, request.Shard, query)
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.ReadChangesResponse{Batches: result.FeedBatches, Sequence: result.FeedSequence}
+	if request.After == nil {
+		response.Sequence = result.Sequence
+	}
+	if response.Sequence >= result.Sequence {
+		response.CompleteUntil = timestamppb.New(time.UnixMilli(result.Time))
+	}
+	// The directory is read after the batches, so it has every key and slot table that they need.
+	// It cannot change while shard 0 is unavailable, so the cached copy then serves.
+	directoryCtx, cancel := context.WithTimeout(ctx, changesDirectoryTimeout)
+	defer cancel()
+	if current, _ := s.readView(directoryCtx); current.Revision > request.DirectoryRevision {
+		response.Directory, err = proto.Marshal(current.Directory.Directory)
+	}
+	return response, err
+}
+
+// Describe describes nothing, which makes the service an unchecked prometheus.Collector.
+func (*backupService) Describe(chan<- *prometheus.Desc) {}
+
+func (s *backupService) Collect(output chan<- prometheus.Metric) {
+	for shard := range s.loadView().ShardCount {
+		gaugeWriter{output: output}.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_backup_archived_timestamp_seconds",
+			"Time up to which an archive has the shard's commits, as last reported to this server.", float64(s.archivedUntil[shard].Load())/1000)
+	}
+}
