@@ -163,7 +163,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.evictedCount += int(sign)
 		return
 	}
-	c.ReservedMemory += sign * getHeldFootprint(task).Memory
+	c.ReservedMemory += sign * getHeldFootprint(task).Get(timeline.Memory)
 	unpackedStorage := sign * GetUnpackedStorage(task, c.Name)
 	c.ReservedStorage += unpackedStorage
 	c.UnpackedStorage += unpackedStorage

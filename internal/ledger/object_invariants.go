@@ -61,7 +61,7 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		}
 		cell := s.cells.Get(replica.Cell)
 		// Even an empty replica is refused on a cell whose storage is overcommitted.
-		if vacancy := cell.GetVacancy().Storage; vacancy < 0 {
+		if vacancy := cell.GetVacancy().Get(timeline.Storage); vacancy < 0 {
 			shortfall := timeline.Shortfall{Resource: timeline.Storage, Requested: object.ReservedBytes, Available: vacancy + object.ReservedBytes}
 			return describeShortfall(cell, change.Transaction.Time, shortfall)
 		}

@@ -27,12 +27,12 @@ const unboundedMemory = 1 << 60
 
 // GetCapacity returns the footprint that fits on the cell.
 func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
-	return timeline.Load{Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), Storage: cell.Agent.GetStorageBytes(), Slots: MaxTasksPerCell}
+	return timeline.Footprint{timeline.Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), timeline.Storage: cell.Agent.GetStorageBytes(), timeline.Slots: MaxTasksPerCell}.ToLoad()
 }
 
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
 func (c *Cell) GetVacancy() timeline.Load {
-	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount() - c.evictedCount)})
+	return c.capacity.Minus(timeline.Footprint{timeline.Memory: c.ReservedMemory, timeline.Storage: c.ReservedStorage, timeline.Slots: int64(c.TaskCount() - c.evictedCount)}.ToLoad())
 }
 
 // countActiveTasks returns TaskCount without the instances that will not run again.
@@ -68,7 +68,7 @@ func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
 func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Load{Memory: spec.MemoryBytes, Storage: getInstanceStorage(spec), Slots: 1}
+	return timeline.Footprint{timeline.Memory: spec.MemoryBytes, timeline.Storage: getInstanceStorage(spec), timeline.Slots: 1}.ToLoad()
 }
 
 // getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
@@ -78,7 +78,7 @@ func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
 	}
 	footprint := GetInstanceFootprint(task.Spec)
 	if task.HasJobEnded {
-		footprint.Memory = 0
+		footprint.Set(timeline.Memory, 0)
 	}
 	return footprint
 }
@@ -93,7 +93,8 @@ func GetOccupation(task *ledgerpb.Task, cellName string) timeline.Grant {
 	occupation, segments := timeline.Grant{End: timeline.Forever, Load: getHeldFootprint(task)}, task.Reservation
 	switch {
 	case task.Cell != cellName:
-		segments, occupation.Load.Storage = task.Move.Reservation, GetUnpackedStorage(task, cellName)
+		segments = task.Move.Reservation
+		occupation.Load.Set(timeline.Storage, GetUnpackedStorage(task, cellName))
 	case HasAdvanceReservation(task):
 		occupation.Start = segments[0].Start
 	case !IsStarted(task):
@@ -121,7 +122,7 @@ func GetStorageEnd(task *ledgerpb.Task) int64 {
 // GetStorageReservation returns what the task's advance reservation holds on each of its StorageCells.
 func GetStorageReservation(task *ledgerpb.Task) timeline.Grant {
 	reservation := GetOccupation(task, task.Cell)
-	reservation.Load = timeline.Load{Storage: ComputeReservedBytes(task.Spec)}
+	reservation.Load = timeline.NewLoad(timeline.Storage, ComputeReservedBytes(task.Spec))
 	return reservation
 }
 
@@ -151,7 +152,7 @@ func (s *State) replaceTaskStorage(old, task *ledgerpb.Task) {
 	}
 	object, oldEnd, end := s.objects[record.Id], GetStorageEnd(old), GetStorageEnd(task)
 	for _, replica := range object.GetReplicas() {
-		budget, storage := &s.cells.Get(replica.Cell).Timeline, timeline.Load{Storage: object.ReservedBytes}
+		budget, storage := &s.cells.Get(replica.Cell).Timeline, timeline.NewLoad(timeline.Storage, object.ReservedBytes)
 		budget.Add(oldEnd, end, storage)
 		budget.Remove(end, oldEnd, storage)
 	}
@@ -182,7 +183,7 @@ func (s *State) replaceObjectStorage(old, object *ledgerpb.Object) {
 		if end == 0 {
 			end = GetStorageEnd(s.tasks.peek(cmp.Or(object, old).Id))
 		}
-		s.cells.Get(cellName).Timeline.Add(0, end, timeline.Load{Storage: byteCount})
+		s.cells.Get(cellName).Timeline.Add(0, end, timeline.NewLoad(timeline.Storage, byteCount))
 	}
 	for _, replica := range old.GetReplicas() {
 		if FindReplica(object, replica.Cell) == nil {
@@ -201,7 +202,7 @@ func (s *State) replaceObjectStorage(old, object *ledgerpb.Object) {
 // restoreStorage adds the cell's objects and storage reservations to its new timeline.
 func (c *Cell) restoreStorage() {
 	for object := range c.Objects() {
-		c.Timeline.Add(0, GetStorageEnd(c.state.tasks.peek(object.Id)), timeline.Load{Storage: object.ReservedBytes})
+		c.Timeline.Add(0, GetStorageEnd(c.state.tasks.peek(object.Id)), timeline.NewLoad(timeline.Storage, object.ReservedBytes))
 	}
 	for task := range c.StorageReservations() {
 		c.Timeline.AddGrant(GetStorageReservation(task))
@@ -227,7 +228,7 @@ func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 		return fmt.Errorf("the evicted instance of epoch=%d regains its footprint on cell %q: %w", old.Epoch, cellName, ErrOvercommitted)
 	}
 	if IsStarted(old) {
-		if IsStarted(task) && getInstanceStorage(task.Spec) > getInstanceStorage(old.Spec) && s.cells.Get(cellName).GetVacancy().Storage < 0 {
+		if IsStarted(task) && getInstanceStorage(task.Spec) > getInstanceStorage(old.Spec) && s.cells.Get(cellName).GetVacancy().Get(timeline.Storage) < 0 {
 			return fmt.Errorf("cell %q lacks the storage for unpacked_bytes=%d: %w", cellName, task.Spec.UnpackedBytes, ErrOvercommitted)
 		}
 		cellName = task.GetMove().GetTarget()
@@ -240,7 +241,7 @@ func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	}
 	cell, now := s.cells.Get(cellName), change.Transaction.Time
 	occupation := GetOccupation(task, cellName)
-	memory := timeline.Load{Memory: occupation.Load.Memory}
+	memory := timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))
 	if shortfall := memory.FindShortfall(cell.GetVacancy().Plus(memory)); IsStarted(task) && shortfall.IsFound() {
 		return describeShortfall(cell, now, shortfall)
 	}

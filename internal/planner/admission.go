@@ -182,7 +182,7 @@ func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool 
 // getMinRequirement returns what the job needs of one cell at its lowest power.
 func getMinRequirement(spec *ledgerpb.Spec) timeline.Load {
 	requirement := getMinLoad(spec).Plus(ledger.GetInstanceFootprint(spec))
-	requirement.Storage += ledger.ComputeReservedBytes(spec)
+	requirement.Add(timeline.Storage, ledger.ComputeReservedBytes(spec))
 	return requirement
 }
 

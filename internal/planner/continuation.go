@@ -159,7 +159,7 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 	if queued.IsFullFor(task) {
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
-	transferTime = handoffTime + p.replicas.EstimateTransferTime(task.Cell, queued.ByteCount+byteCount)
+	transferTime = handoffTime + p.replicas.PlanTransfer(now, task, byteCount, now).End - now
 	if ledger.IsOverrunning(task) && !lifecycle.HasLostReservation(task) {
 		moveAt = max(moveAt, max(deferredAt, lifecycle.GetReservationEnd(task))+overrunMoveDelay)
 	} else if lifecycle.GetGracePeriod(now, task) > 0 && !queued.IsFullFor(task) {

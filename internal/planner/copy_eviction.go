@@ -46,7 +46,7 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 	if nominee.cell == nil {
 		return nomination{}, 0
 	}
-	storage.Load = timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}
+	storage.Load = timeline.NewLoad(timeline.Storage, ledger.ComputeReservedBytes(task.Spec))
 	nominee.storageCells = []string{nominee.cell.name}
 	for _, mayEvict := range [...]bool{false, true} {
 		p.committer.AddCost(1 + int64(len(p.fleet.all.members)/16))
@@ -78,7 +78,7 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 
 // planStorageEviction returns a plan that evicts instances from cell until it can hold storage for a copy of task, or nil.
 func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cellEntry, storage timeline.Grant) *cellPlan {
-	missingBytes := storage.Load.Storage - cell.GetVacancy().Storage
+	missingBytes := storage.Load.Get(timeline.Storage) - cell.GetVacancy().Get(timeline.Storage)
 	if cell.UnpackedStorage < max(1, missingBytes) {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cell
 	}
 	for index := range plan.candidates {
 		if candidate := &plan.candidates[index]; candidate.eviction != nil {
-			missingBytes -= plan.getOccupation(candidate).Load.Storage
+			missingBytes -= plan.getOccupation(candidate).Load.Get(timeline.Storage)
 		}
 	}
 	if missingBytes > 0 { // No window waits for the storage of a job that ends by itself.

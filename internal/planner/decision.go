@@ -39,7 +39,7 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	}
 	if task.Cell == cell.name {
 		// The budget contains the storage of the task's own reservation.
-		footprint.Storage = 0
+		footprint.Set(timeline.Storage, 0)
 	}
 	requested := getRequestedGrant(start, task, footprint)
 	shortfall := findShortfallOf(budget, requested)

@@ -134,7 +134,7 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 	if task.StartedAt != 0 || spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() || !p.fleet.isLarge(spec) {
 		return 0
 	}
-	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, ledger.GetCheckpointBytes(spec)), computeInitialSlack(task)/2)
+	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, ledger.EstimateStateBytes(task)), computeInitialSlack(task)/2)
 }
 
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.

@@ -23,7 +23,7 @@ func (c *cellPlan) addOccupants(footprint timeline.Load) {
 	for _, task := range c.suspendedTasks {
 		c.candidates = append(c.candidates, preemptionCandidate{task: task, isRunning: true})
 	}
-	if footprint.Storage == 0 {
+	if footprint.Get(timeline.Storage) == 0 {
 		return
 	}
 	for task := range c.cell.StorageReservations() {
@@ -43,7 +43,7 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 		occupation.End = timeline.Forever
 	}
 	if !candidate.isRunning && slices.Contains(candidate.task.StorageCells, c.cell.name) {
-		occupation.Load.Storage += ledger.ComputeReservedBytes(candidate.task.Spec)
+		occupation.Load.Add(timeline.Storage, ledger.ComputeReservedBytes(candidate.task.Spec))
 	}
 	return occupation
 }
@@ -53,9 +53,9 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
 	immediateFootprint, vacancy := getImmediateFootprint(c.now, task, c.cell, occupation), c.cell.GetVacancy()
 	if c.mayAwaitSlot && !lifecycle.IsImmediate(c.now, occupation.Start) {
-		vacancy.Slots += ledger.MaxSlotWaiters
+		vacancy.Add(timeline.Slots, ledger.MaxSlotWaiters)
 	}
-	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Slots <= vacancy.Slots
+	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Get(timeline.Slots) <= vacancy.Get(timeline.Slots)
 	for {
 		shortfall, time := c.budget.FindShortfall(occupation)
 		getRelief := func(candidate *preemptionCandidate) timeline.Load {
@@ -89,7 +89,7 @@ func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Gran
 func (c *cellPlan) getImmediateRelief(candidate *preemptionCandidate) timeline.Load {
 	footprint := c.getOccupation(candidate).Load
 	if !candidate.isRunning {
-		return timeline.Load{Slots: footprint.Slots}
+		return timeline.NewLoad(timeline.Slots, footprint.Get(timeline.Slots))
 	}
 	return footprint
 }
@@ -137,7 +137,7 @@ func (c *cellPlan) countEvictions() {
 // findVacancyEnd returns until when a running candidate can stay without taking memory that is reserved for another task.
 func (c *cellPlan) findVacancyEnd(candidate *preemptionCandidate) int64 {
 	occupation := c.getOccupation(candidate)
-	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: Never, Load: timeline.Load{Memory: occupation.Load.Memory}})
+	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: Never, Load: timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))})
 	return end
 }
 
@@ -257,15 +257,15 @@ func (p *Planner) listDueEvictions(now int64, task *ledgerpb.Task) []*ledgerpb.T
 	missing := p.computeFootprint(task, p.fleet.cells.Get(task.Cell)).Minus(cell.GetVacancy())
 	victims := p.listDueEvictionsOn(now, task, cell, missing, isAwaitingSlot(cell))
 	for _, victim := range victims {
-		missing.Memory -= victim.Spec.MemoryBytes
+		missing.Add(timeline.Memory, -victim.Spec.MemoryBytes)
 	}
-	if task.Spec.MemoryBytes > 0 && missing.Memory > 0 {
+	if task.Spec.MemoryBytes > 0 && missing.Get(timeline.Memory) > 0 {
 		return nil
 	}
 	for _, name := range task.StorageCells {
 		if other := p.state.Cell(name); other != nil && other != cell {
-			missingBytes := ledger.ComputeReservedBytes(task.Spec) - other.GetVacancy().Storage
-			victims = append(victims, p.listDueEvictionsOn(now, task, other, timeline.Load{Storage: missingBytes}, false)...)
+			missingBytes := ledger.ComputeReservedBytes(task.Spec) - other.GetVacancy().Get(timeline.Storage)
+			victims = append(victims, p.listDueEvictionsOn(now, task, other, timeline.NewLoad(timeline.Storage, missingBytes), false)...)
 		}
 	}
 	if len(victims) > 0 && p.isTooLateAfterEvictions(now, task, victims) {
@@ -288,7 +288,7 @@ func (p *Planner) isTooLateAfterEvictions(now int64, task *ledgerpb.Task, victim
 
 // listDueEvictionsOn is listDueEvictions for one cell, on which the task lacks missing.
 func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledger.Cell, missing timeline.Load, lacksSlot bool) (victims []*ledgerpb.Task) {
-	if missing.Memory <= 0 && missing.Storage <= 0 && !lacksSlot {
+	if missing.Get(timeline.Memory) <= 0 && missing.Get(timeline.Storage) <= 0 && !lacksSlot {
 		return nil
 	}
 	if _, isBlocked := p.checkStart(task); isBlocked {
@@ -297,7 +297,7 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 	p.committer.AddCost(1 + int64(cell.TaskCount()/4))
 	var remaining []*ledgerpb.Task
 	for old := range cell.StartedTasks {
-		isNeeded := missing.Memory > 0 && old.Spec.MemoryBytes > 0 || missing.Storage > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
+		isNeeded := missing.Get(timeline.Memory) > 0 && old.Spec.MemoryBytes > 0 || missing.Get(timeline.Storage) > 0 && old.Spec.UnpackedBytes > 0 || lacksSlot && len(victims) == 0
 		switch {
 		case !isNeeded || ledger.IsEvicted(old) || old.Cell != cell.Name:
 		case hasYieldedTo(old, task) && lifecycle.GetReservationEnd(old) <= max(now, task.Reservation[0].Start):
@@ -308,8 +308,8 @@ func (p *Planner) listDueEvictionsOn(now int64, task *ledgerpb.Task, cell *ledge
 			remaining = append(remaining, old)
 		}
 	}
-	if missing.Memory > 0 {
-		victims = append(victims, p.listOverrunEvictions(now, task, remaining, missing.Memory)...)
+	if missing.Get(timeline.Memory) > 0 {
+		victims = append(victims, p.listOverrunEvictions(now, task, remaining, missing.Get(timeline.Memory))...)
 	}
 	return victims
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // newAnswerCommand returns an answer to the task's pending stop.
@@ -92,7 +93,7 @@ func TestRandomCommandsEndEveryPendingStop(t *testing.T) {
 				s.checkReasons()
 				s.checkTimelines()
 				for cell := range s.state.Cells("") {
-					expectEqual(t, "memory is overcommitted", cell.GetVacancy().Memory < 0, false)
+					expectEqual(t, "memory is overcommitted", cell.GetVacancy().Get(timeline.Memory) < 0, false)
 				}
 			}
 		})

@@ -159,7 +159,7 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			cursor.missCount++
 			continue
 		}
-		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetVacancy().Memory {
+		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetVacancy().Get(timeline.Memory) {
 			if cursor.entry == nil {
 				return false
 			}

@@ -300,7 +300,7 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	f.countLimit(cell, cell.Timeline.At(now).Limit)
 	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.trend.predictRamp(now, rampLookahead))
 	key := min(free.Power, free.Heat)
-	if vacancy := cell.GetVacancy(); vacancy.Slots <= 0 {
+	if vacancy := cell.GetVacancy(); vacancy.Get(timeline.Slots) <= 0 {
 		key = 0
 	}
 	cell.rankTolerance = key / bucketsPerOctave
@@ -310,14 +310,15 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 
 // countLimit makes limit the cell's term of the totals.
 func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
-	limit.Memory, limit.Storage = min(limit.Memory, maxCountedBytes), min(limit.Storage, maxCountedBytes)
+	for resource := range timeline.FootprintCount {
+		limit.Set(resource, min(limit.Get(resource), maxCountedBytes))
+	}
 	if limit == cell.countedLimit {
 		return
 	}
 	f.capacity = f.capacity.Plus(limit).Minus(cell.countedLimit)
 	const minShareDivisor = 100/minSharePercent + 1
-	f.minShare = timeline.Load{Power: f.capacity.Power / minShareDivisor, Heat: f.capacity.Heat / minShareDivisor,
-		Memory: f.capacity.Memory / minShareDivisor, Storage: f.capacity.Storage / minShareDivisor, Slots: f.capacity.Slots / minShareDivisor}
+	f.minShare = f.capacity.DividedBy(minShareDivisor)
 	cell.platform.power += limit.Power - cell.countedLimit.Power
 	cell.countedLimit = limit
 }

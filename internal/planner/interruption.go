@@ -38,12 +38,12 @@ func getPendingSaveBytes(task *ledgerpb.Task) int64 {
 	if mayBeFenced := task.Spec.ForbidSuspension || hasScheduledEviction(task) || len(task.EvictorIds) > 0; !mayBeFenced || !needsWaiter(task) {
 		return 0
 	}
-	return ledger.GetCheckpointBytes(task.Spec)
+	return ledger.EstimateStateBytes(task)
 }
 
 // getUncountedSaveBytes returns what a save of the task would add to Planner.pendingSaveBytes.
 func getUncountedSaveBytes(task *ledgerpb.Task) int64 {
-	return ledger.GetCheckpointBytes(task.Spec) - getPendingSaveBytes(task)
+	return ledger.EstimateStateBytes(task) - getPendingSaveBytes(task)
 }
 
 // countPendingSave adds task, which may be nil, to pendingSaveBytes, multiplied by sign.

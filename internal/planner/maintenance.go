@@ -189,7 +189,7 @@ func (p *Planner) findDrainEnd(cell *ledger.Cell, start int64) int64 {
 // fitAroundDrains is budget.Fit for a profile on cell. A new instance does not start during a maintenance drain, which would revoke its window.
 func (p *Planner) fitAroundDrains(cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, buffer []timeline.Grant) ([]timeline.Grant, bool) {
 	profile, found := budget.Fit(demand, buffer)
-	for found && demand.Footprint.Slots > 0 && p.maintenance.cells.Len() > 0 {
+	for found && demand.Footprint.Get(timeline.Slots) > 0 && p.maintenance.cells.Len() > 0 {
 		delayed := *demand
 		if delayed.Start = p.findDrainEnd(cell.Cell, profile[0].Start); delayed.Start == profile[0].Start {
 			break

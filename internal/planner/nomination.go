@@ -94,7 +94,7 @@ func (p *Planner) addQuotaVictims(now int64, task *ledgerpb.Task, nominee nomina
 
 // needsExitOfHolder reports whether nominee, a placement of task, counts on the memory that a job frees by its exit, although plan suspends that job.
 func (p *Planner) needsExitOfHolder(task *ledgerpb.Task, nominee *nomination, plan quotaYield) bool {
-	return task.Spec.MemoryBytes > nominee.cell.GetVacancy().Memory && slices.ContainsFunc(plan.victims, func(victim *ledgerpb.Task) bool {
+	return task.Spec.MemoryBytes > nominee.cell.GetVacancy().Get(timeline.Memory) && slices.ContainsFunc(plan.victims, func(victim *ledgerpb.Task) bool {
 		isDisplaced := slices.ContainsFunc(nominee.victims, func(other *ledgerpb.Task) bool { return other.Id == victim.Id })
 		return !isDisplaced && ledger.IsStarted(victim) && !ledger.IsEvicted(victim) && victim.Cell == nominee.cell.name && victim.Spec.MemoryBytes > 0 &&
 			ledger.GetOccupation(p.state.Task(victim.Id), victim.Cell).End <= nominee.profile[0].Start

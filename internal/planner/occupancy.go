@@ -27,15 +27,15 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 		return footprint
 	}
 	if !ledger.CanShareStorage(task) {
-		footprint.Storage = ledger.GetUnpackedStorage(task, cell.name)
+		footprint.Set(timeline.Storage, ledger.GetUnpackedStorage(task, cell.name))
 	}
 	object := p.state.Object(task.Id)
 	if ledger.FindReplica(object, cell.name) != nil {
 		return footprint
 	}
-	footprint.Storage += max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes())
+	footprint.Add(timeline.Storage, max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes()))
 	if replication.IsStorageOvercommitted(cell.Cell) {
-		footprint.Storage = max(1, footprint.Storage)
+		footprint.Set(timeline.Storage, max(1, footprint.Get(timeline.Storage)))
 	}
 	return footprint
 }
@@ -45,10 +45,10 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 func getImmediateFootprint(now int64, task *ledgerpb.Task, cell *cellEntry, occupation timeline.Grant) timeline.Load {
 	footprint := occupation.Load
 	if !lifecycle.IsImmediate(now, occupation.Start) {
-		footprint = timeline.Load{Slots: footprint.Slots}
+		footprint = timeline.NewLoad(timeline.Slots, footprint.Get(timeline.Slots))
 	}
 	if task.Cell == cell.name {
-		footprint.Slots = 0
+		footprint.Set(timeline.Slots, 0)
 	}
 	return footprint
 }
@@ -67,11 +67,11 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 
 // findStorageWait returns the storage that budget lacks before occupation, if that is a window in the future.
 func findStorageWait(now int64, budget *timeline.Timeline, task *ledgerpb.Task, occupation timeline.Grant) timeline.Shortfall {
-	if occupation.Load.Storage == 0 || lifecycle.IsImmediate(now, occupation.Start) {
+	if occupation.Load.Get(timeline.Storage) == 0 || lifecycle.IsImmediate(now, occupation.Start) {
 		return timeline.Shortfall{Resource: timeline.NoResource}
 	}
 	requirement := replication.GetStorageRequirement(now, task, occupation)
-	requirement.Load.Storage = occupation.Load.Storage
+	requirement.Load.Set(timeline.Storage, occupation.Load.Get(timeline.Storage))
 	shortfall, _ := budget.FindShortfall(requirement)
 	return shortfall
 }

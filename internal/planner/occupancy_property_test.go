@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // checkTimelines fails if a cell holds more than its capacity, or its timeline differs from one that is built from the records.
@@ -19,7 +20,7 @@ func (s *testShard) checkTimelines() {
 	loaded := ledger.NewState()
 	loaded.Load(records)
 	for cell := range s.state.Cells("") {
-		if vacancy := cell.GetVacancy(); min(vacancy.Memory, vacancy.Storage, vacancy.Slots) < 0 {
+		if vacancy := cell.GetVacancy(); min(vacancy.Get(timeline.Memory), vacancy.Get(timeline.Storage), vacancy.Get(timeline.Slots)) < 0 {
 			s.Fatalf("vacancy of %s = %+v, expected no negative amount", cell.Name, vacancy)
 		}
 		actual, expected := cell.Timeline.Steps(s.now), loaded.Cell(cell.Name).Timeline.Steps(s.now)

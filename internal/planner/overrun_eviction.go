@@ -77,7 +77,7 @@ func isMemoryVictim(cell *ledger.Cell, task, booking *ledgerpb.Task, missingByte
 		switch {
 		case other.Id == task.Id || other.Cell != task.Cell || ledger.IsEvicted(other) || occupation.End <= booking.Reservation[0].Start:
 		case hasYieldedTo(other, booking):
-			missingBytes -= occupation.Load.Memory
+			missingBytes -= occupation.Load.Get(timeline.Memory)
 		case mustYieldMemory(other, booking):
 			candidates = append(candidates, other)
 		}
@@ -129,7 +129,7 @@ func (p *Planner) findOverrunEvictor(now int64, task *ledgerpb.Task) (evictor *l
 		// The timeline contains the memory of an uncovered instance at all times.
 		start, findShortage = now, cell.Timeline.FindConflict
 	}
-	shortfall, time := findShortage(timeline.Grant{Start: start, End: Never, Load: timeline.Load{Memory: task.Spec.MemoryBytes}})
+	shortfall, time := findShortage(timeline.Grant{Start: start, End: Never, Load: timeline.NewLoad(timeline.Memory, task.Spec.MemoryBytes)})
 	if time >= min(end, task.Spec.Deadline) {
 		return nil, 0
 	}

@@ -147,7 +147,7 @@ func (p *Planner) fitDemand(now int64, task *ledgerpb.Task, cell *cellEntry, dem
 	p.committer.AddCost(1)
 	profile, found := p.fitAroundDrains(cell, p.getBudget(now, task, cell), demand, p.scratch.profile)
 	p.scratch.profile = profile
-	if !found || demand.Footprint.Slots == 0 {
+	if !found || demand.Footprint.Get(timeline.Slots) == 0 {
 		return profile, found
 	}
 	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))

@@ -297,6 +297,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.reconcileInventory(now, report.Cell, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
+	case *ledgerpb.Report_StateSize:
+		return p.replicas.RecordStateSize(now, report.Cell, kind.StateSize)
 	case *ledgerpb.Report_Unpacking:
 		return p.reserveUnpackedBytes(now, report.Cell, kind.Unpacking)
 	case *ledgerpb.Report_RestoreWait:

@@ -96,7 +96,7 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 	fixed := &c.planner.scratch.budget
 	demand := c.planner.newCellDemand(c.now, task, c.cell)
 	demand.Start = max(demand.Start, earliestStart)
-	if demand.Footprint.Slots > 0 {
+	if demand.Footprint.Get(timeline.Slots) > 0 {
 		c.addOccupants(demand.Footprint)
 	}
 	if ledger.HasAdvanceReservation(task) && task.Cell == c.cell.name {
@@ -119,7 +119,7 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		if candidate.canReschedule {
 			fixed.RemoveProfile(candidate.profile)
 		}
-		if candidate.canEvict && demand.Footprint.Slots > 0 {
+		if candidate.canEvict && demand.Footprint.Get(timeline.Slots) > 0 {
 			fixed.RemoveGrant(c.getOccupation(candidate))
 		}
 	}

@@ -95,8 +95,8 @@ func (s *ratingSet) summarize() {
 	ratedCount := 0
 	for _, rating := range ratings {
 		s.best = s.best.Max(rating)
-		for resource, amount := range rating.ToArray() {
-			if amount != unrated {
+		for resource := range timeline.ResourceCount {
+			if amount := rating.Get(resource); amount != unrated {
 				known[resource] = max(known[resource], amount)
 			}
 		}
@@ -104,9 +104,8 @@ func (s *ratingSet) summarize() {
 			ratedCount += s.counts[rating]
 		}
 	}
-	s.bestKnown = timeline.Load{
-		Power: cmp.Or(known[timeline.Power], s.best.Power), Heat: cmp.Or(known[timeline.Heat], s.best.Heat),
-		Memory: cmp.Or(known[timeline.Memory], s.best.Memory), Storage: cmp.Or(known[timeline.Storage], s.best.Storage), Slots: s.best.Slots,
+	for resource := range timeline.ResourceCount {
+		s.bestKnown.Set(resource, cmp.Or(known[resource], s.best.Get(resource)))
 	}
 	remainingCount := ratedCount / 2
 	for _, rating := range ratings {
@@ -120,7 +119,7 @@ func (s *ratingSet) summarize() {
 
 // computeRating returns the rating of one cell.
 func computeRating(cell *ledgerpb.Cell) timeline.Load {
-	rating := timeline.Load{Memory: unrated, Storage: unrated, Slots: ledger.MaxTasksPerCell}
+	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
 	if cell.Agent != nil {
 		rating = ledger.GetCapacity(cell)
 	}

@@ -52,5 +52,5 @@ func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	}
 	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
 	return now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < expiry &&
-		p.replicas.EstimateTransferTime(task.Cell, ledger.GetCheckpointBytes(spec)+ledger.SumInputBytes(spec)) <= maxRelocationWireTime
+		p.replicas.EstimateTransferTime(task.Cell, ledger.EstimateStateBytes(task)+ledger.SumInputBytes(spec)) <= maxRelocationWireTime
 }

@@ -45,7 +45,7 @@ func (c *cellPlan) fitAfterSaves(task *ledgerpb.Task, fixed *timeline.Timeline, 
 		demand.Start = start
 		return c.fitIncoming(task, fixed, &demand)
 	}
-	if slotCount := c.cell.GetVacancy().Slots; slotCount <= 0 {
+	if slotCount := c.cell.GetVacancy().Get(timeline.Slots); slotCount <= 0 {
 		if c.mayAwaitSlot = slotCount+ledger.MaxSlotWaiters > 0; !c.mayAwaitSlot {
 			return true
 		}

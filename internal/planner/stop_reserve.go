@@ -43,7 +43,7 @@ func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry
 	reserve.Load = last.Load.Plus(demand.Footprint.Max(ledger.GetInstanceFootprint(task.Spec)))
 	_, shortfallTime := budget.FindShortfall(reserve)
 	last.End = max(reserve.Start, min(reserve.End, shortfallTime))
-	if demand.Footprint.Slots > 0 {
+	if demand.Footprint.Get(timeline.Slots) > 0 {
 		if _, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile)); isOccupied {
 			last.End = reserve.Start
 		}

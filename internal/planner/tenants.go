@@ -75,14 +75,14 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		index.totalWeight += owner.weight
 		p.resetQuotaHolders(owner)
 	}
-	power, slotCount := owner.reserved.Power, owner.reserved.Slots
+	power, slotCount := owner.reserved.Power, owner.reserved.Get(timeline.Slots)
 	hasFreedWork := ledger.GetReservedQuota(task)[ledger.QuotaWork] < ledger.GetReservedQuota(old)[ledger.QuotaWork]
 	index.countTask(owner, old, -1)
 	index.countTask(owner, task, 1)
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
-	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || hasFreedWork || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
+	} else if owner.reserved.Power < power || owner.reserved.Get(timeline.Slots) < slotCount || hasFreedWork || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
 		index.markUnderShare(owner)
 	}
 	if task != nil {
@@ -95,8 +95,9 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 }
 
 func (t *tenantIndex) updateLargest(owner *tenant) {
-	for resource, amount := range owner.reserved.ToArray() {
-		if largest := t.largest[resource]; largest != owner && amount > 0 && (largest == nil || amount > largest.reserved.Get(timeline.Resource(resource))) {
+	for resource := range timeline.ResourceCount {
+		amount := owner.reserved.Get(resource)
+		if largest := t.largest[resource]; largest != owner && amount > 0 && (largest == nil || amount > largest.reserved.Get(resource)) {
 			t.largest[resource] = owner
 		}
 	}
@@ -145,7 +146,7 @@ func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
 	load := ledger.GetInstanceFootprint(spec)
 	load.Power = spec.Power
 	load.Heat = spec.Heat
-	load.Storage += ledger.RequiredCopies * ledger.ComputeReservedBytes(spec)
+	load.Add(timeline.Storage, ledger.RequiredCopies*ledger.ComputeReservedBytes(spec))
 	return load
 }
 
@@ -223,9 +224,8 @@ func (f *fleet) reachesShare(load timeline.Load, powerShare int64) bool {
 
 // reachesFraction reports whether load has at least numerator/denominator of any resource of total.
 func reachesFraction(load, total timeline.Load, numerator, denominator int64) bool {
-	totals := total.ToArray()
-	for resource, amount := range load.ToArray() {
-		if amount > 0 && !isRatioGreater(numerator, denominator, amount, totals[resource]) {
+	for resource := range timeline.ResourceCount {
+		if amount := load.Get(resource); amount > 0 && !isRatioGreater(numerator, denominator, amount, total.Get(resource)) {
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 func TestJobWithACheckpointOfAnEarlierReleaseDoesNotWaitForUnpackedStorage(t *testing.T) {
@@ -22,7 +23,7 @@ func TestJobWithACheckpointOfAnEarlierReleaseDoesNotWaitForUnpackedStorage(t *te
 		}
 		d.checkpoint(id)
 
-		reportSize(d.state.Cell("p0-c0").GetVacancy().Storage+2, expected)
+		reportSize(d.state.Cell("p0-c0").GetVacancy().Get(timeline.Storage)+2, expected)
 
 		if task := d.state.Task(id); ledger.IsStarted(task) == isMeasured {
 			t.Errorf("with isMeasured=%t, task = %v", isMeasured, task)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 func newUnpackingCommand(task *pb.Task, unpackedBytes int64) *pb.Command {
@@ -43,7 +44,7 @@ func TestTasksThatFillTheStorageUnpackTheirInputsInTurns(t *testing.T) {
 	for index := range 100 * taskCount {
 		if task := s.tasks[getRequestID(index)]; ledger.IsStarted(task) {
 			s.execute(newUnpackingCommand(task, cellStorage/2))
-			if vacancy := s.state.Cell(task.Cell).GetVacancy(); vacancy.Storage < 0 {
+			if vacancy := s.state.Cell(task.Cell).GetVacancy(); vacancy.Get(timeline.Storage) < 0 {
 				t.Fatalf("vacancy of %s = %v", task.Cell, vacancy)
 			}
 		}
@@ -146,7 +147,7 @@ func TestDrainMovesAJobToACellWithTheSameStorage(t *testing.T) {
 			expectEqual(t, "whether the job moves", move.GetTarget() != "", test.expectsMove)
 			expectEqual(t, "shares_storage", move.GetSharesStorage(), test.expectsSharedMove)
 			for cell := range s.state.Cells("") {
-				if vacancy := cell.GetVacancy().Storage; vacancy < 0 {
+				if vacancy := cell.GetVacancy().Get(timeline.Storage); vacancy < 0 {
 					t.Errorf("cell %s has %d vacant bytes", cell.Name, vacancy)
 				}
 			}

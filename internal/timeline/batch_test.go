@@ -10,7 +10,7 @@ func TestBatchEqualsSingleAdditions(t *testing.T) {
 	for seed := range uint64(300) {
 		random, expected := rand.New(rand.NewPCG(seed, 0)), New()
 		drawGrant := func() Grant {
-			grant := Grant{Start: random.Int64N(40), End: random.Int64N(50), Load: Load{Power: random.Int64N(3), Storage: random.Int64N(2)}}
+			grant := Grant{Start: random.Int64N(40), End: random.Int64N(50), Load: Load{Power: random.Int64N(3), footprint: Footprint{Storage: random.Int64N(2)}}}
 			if grant.End >= 45 {
 				grant.End = Forever
 			}

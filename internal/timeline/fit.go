@@ -114,7 +114,7 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 	// A run is a sequence of grants without a gap; run indexes the current one.
 	run, remainingBeforeRun := 0, remaining
 	latest := demand.End - DivideUp(remaining, demand.Load.Power)
-	steps, hasFootprint := t.Steps(demand.Start), demand.Footprint.Memory|demand.Footprint.Storage|demand.Footprint.Slots != 0
+	steps, hasFootprint := t.Steps(demand.Start), demand.Footprint.footprint != Footprint{}
 	minLoad := demand.ScaleLoad(demand.MinPower)
 	minLoad.Power += demand.Headroom.Power
 	for index, end := 0, demand.Start; index < len(steps); {

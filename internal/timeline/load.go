@@ -1,44 +1,73 @@
 package timeline
 
-// Load is the resource vector: an amount of everything that a cell provides.
-//
-// Power and heat are compressible: a job draws them only while it runs, and a
-// lower limit takes them back at once. The others are its footprint, which it
-// occupies while it is suspended too, and releases only when it leaves the cell.
-type Load struct {
-	// Power and Heat are milliwatts.
-	Power, Heat int64
-	// Memory and Storage are bytes.
-	Memory, Storage int64
-	Slots           int64
-}
-
-// Resource identifies a field of Load.
+// Resource identifies one amount of a Load.
 type Resource int8
 
-// The resources, in the order of the fields of Load.
+// The resources. Those before Power index a Footprint, so a countable device needs only a constant there and a name.
 const (
 	NoResource Resource = iota - 1
-	Power
-	Heat
+	// Memory and Storage are bytes.
 	Memory
 	Storage
 	Slots
+	// Power and Heat are milliwatts.
+	Power
+	Heat
 	ResourceCount
+
+	FootprintCount = Power
 )
+
+var resourceNames = [ResourceCount]string{Memory: "memory", Storage: "storage", Slots: "slots", Power: "power", Heat: "heat"}
 
 // String returns the resource's name.
 func (r Resource) String() string {
-	return [...]string{"none", "power", "heat", "memory", "storage", "slots"}[r-NoResource]
+	if r == NoResource {
+		return "none"
+	}
+	return resourceNames[r]
 }
 
-// ToArray returns the amounts of l, indexed by Resource.
-func (l Load) ToArray() [ResourceCount]int64 {
-	return [...]int64{l.Power, l.Heat, l.Memory, l.Storage, l.Slots}
+// Footprint holds the resources that a job occupies while it is suspended too, and releases only when it leaves the cell.
+type Footprint [FootprintCount]int64
+
+// ToLoad returns a load of f without power and heat.
+func (f Footprint) ToLoad() Load { return Load{footprint: f} }
+
+// Load is the resource vector: an amount of everything that a cell provides.
+type Load struct {
+	// Power and Heat are compressible: a job draws them only while it runs, and a lower limit takes them back at once.
+	Power, Heat int64
+	footprint   Footprint
+}
+
+// NewLoad returns a load of one resource.
+func NewLoad(resource Resource, amount int64) (load Load) {
+	load.Set(resource, amount)
+	return load
 }
 
 // Get returns the amount of one resource.
-func (l Load) Get(resource Resource) int64 { return l.ToArray()[resource] }
+func (l Load) Get(resource Resource) int64 { return *l.locateAmount(resource) }
+
+// Set replaces the amount of one resource.
+func (l *Load) Set(resource Resource, amount int64) { *l.locateAmount(resource) = amount }
+
+// Add adds amount, which may be negative, to one resource.
+func (l *Load) Add(resource Resource, amount int64) { *l.locateAmount(resource) += amount }
+
+func (l *Load) locateAmount(resource Resource) *int64 {
+	switch resource {
+	case Power:
+		return &l.Power
+	case Heat:
+		return &l.Heat
+	}
+	return &l.footprint[resource]
+}
+
+// GetFootprint returns l without power and heat.
+func (l Load) GetFootprint() Load { return l.footprint.ToLoad() }
 
 // Plus returns the sum of l and other.
 func (l Load) Plus(other Load) Load {
@@ -49,29 +78,57 @@ func (l Load) Plus(other Load) Load {
 func (l *Load) add(other *Load) {
 	l.Power += other.Power
 	l.Heat += other.Heat
-	l.Memory += other.Memory
-	l.Storage += other.Storage
-	l.Slots += other.Slots
+	for resource := range l.footprint {
+		l.footprint[resource] += other.footprint[resource]
+	}
 }
 
 // Minus returns the difference of l and other.
 func (l Load) Minus(other Load) Load {
-	return Load{l.Power - other.Power, l.Heat - other.Heat, l.Memory - other.Memory, l.Storage - other.Storage, l.Slots - other.Slots}
+	l.Power -= other.Power
+	l.Heat -= other.Heat
+	for resource := range l.footprint {
+		l.footprint[resource] -= other.footprint[resource]
+	}
+	return l
 }
 
 // Times returns l multiplied by factor.
 func (l Load) Times(factor int64) Load {
-	return Load{l.Power * factor, l.Heat * factor, l.Memory * factor, l.Storage * factor, l.Slots * factor}
+	l.Power *= factor
+	l.Heat *= factor
+	for resource := range l.footprint {
+		l.footprint[resource] *= factor
+	}
+	return l
+}
+
+// DividedBy returns l divided by divisor, rounded toward zero.
+func (l Load) DividedBy(divisor int64) Load {
+	for resource := range ResourceCount {
+		*l.locateAmount(resource) /= divisor
+	}
+	return l
 }
 
 // Min returns the lesser amount of each resource.
 func (l Load) Min(other Load) Load {
-	return Load{min(l.Power, other.Power), min(l.Heat, other.Heat), min(l.Memory, other.Memory), min(l.Storage, other.Storage), min(l.Slots, other.Slots)}
+	l.Power = min(l.Power, other.Power)
+	l.Heat = min(l.Heat, other.Heat)
+	for resource := range l.footprint {
+		l.footprint[resource] = min(l.footprint[resource], other.footprint[resource])
+	}
+	return l
 }
 
 // Max returns the greater amount of each resource.
 func (l Load) Max(other Load) Load {
-	return Load{max(l.Power, other.Power), max(l.Heat, other.Heat), max(l.Memory, other.Memory), max(l.Storage, other.Storage), max(l.Slots, other.Slots)}
+	l.Power = max(l.Power, other.Power)
+	l.Heat = max(l.Heat, other.Heat)
+	for resource := range l.footprint {
+		l.footprint[resource] = max(l.footprint[resource], other.footprint[resource])
+	}
+	return l
 }
 
 // Shortfall is a resource of which more is requested than is available. Its Resource is NoResource if there is none.
@@ -112,20 +169,19 @@ func (l *Load) findShortfall(limit, reserved *Load) Shortfall {
 	return Shortfall{resource, l.Get(resource), limit.Get(resource) - reserved.Get(resource)}
 }
 
-// findShortResource is the comparison of loads. It is unrolled and takes
-// pointers, because a fit calls it for each step of a timeline.
+// findShortResource is the comparison of loads. It takes pointers,
+// because a fit calls it for each step of a timeline.
 func (l *Load) findShortResource(limit, reserved *Load) Resource {
 	switch {
 	case isShort(l.Power, limit.Power-reserved.Power):
 		return Power
 	case isShort(l.Heat, limit.Heat-reserved.Heat):
 		return Heat
-	case isShort(l.Memory, limit.Memory-reserved.Memory):
-		return Memory
-	case isShort(l.Storage, limit.Storage-reserved.Storage):
-		return Storage
-	case isShort(l.Slots, limit.Slots-reserved.Slots):
-		return Slots
+	}
+	for resource := range FootprintCount {
+		if isShort(l.footprint[resource], limit.footprint[resource]-reserved.footprint[resource]) {
+			return resource
+		}
 	}
 	return NoResource
 }

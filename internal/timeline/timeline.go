@@ -213,9 +213,9 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 		limit, reserved := &steps[index].Limit, &steps[index].Reserved
 		free.Power = min(free.Power, limit.Power-reserved.Power)
 		free.Heat = min(free.Heat, limit.Heat-reserved.Heat)
-		free.Memory = min(free.Memory, limit.Memory-reserved.Memory)
-		free.Storage = min(free.Storage, limit.Storage-reserved.Storage)
-		free.Slots = min(free.Slots, limit.Slots-reserved.Slots)
+		for resource := range free.footprint {
+			free.footprint[resource] = min(free.footprint[resource], limit.footprint[resource]-reserved.footprint[resource])
+		}
 	}
 	return free
 }

@@ -18,7 +18,7 @@ func drawLoad(random *rand.Rand, limit int64) Load {
 }
 
 func drawFootprint(random *rand.Rand, limit int64) Load {
-	return Load{Memory: random.Int64N(limit), Storage: random.Int64N(limit), Slots: random.Int64N(limit)}
+	return Load{footprint: Footprint{Memory: random.Int64N(limit), Storage: random.Int64N(limit), Slots: random.Int64N(limit)}}
 }
 
 // changeBoth applies one random change to both timelines.
@@ -189,14 +189,14 @@ func TestFitStaysBelowCeilingFromItsStart(t *testing.T) {
 }
 
 func TestFindShortfallNamesTheResourceAndItsDeficit(t *testing.T) {
-	free := Load{Power: 10, Heat: 10, Memory: 10, Storage: -5, Slots: 10}
+	free := Load{Power: 10, Heat: 10, footprint: Footprint{Memory: 10, Storage: -5, Slots: 10}}
 	for load, expected := range map[Load]Shortfall{
-		{Power: 10, Heat: 10, Memory: 10, Slots: 10}: noShortfall,
-		{Power: 11, Heat: 12}:                        {Power, 11, 10},
-		{Heat: 12}:                                   {Heat, 12, 10},
-		{Memory: 13}:                                 {Memory, 13, 10},
-		{Storage: 1}:                                 {Storage, 1, -5},
-		{Slots: 14}:                                  {Slots, 14, 10},
+		{Power: 10, Heat: 10, footprint: Footprint{Memory: 10, Slots: 10}}: noShortfall,
+		{Power: 11, Heat: 12}:              {Power, 11, 10},
+		{Heat: 12}:                         {Heat, 12, 10},
+		{footprint: Footprint{Memory: 13}}: {Memory, 13, 10},
+		{footprint: Footprint{Storage: 1}}: {Storage, 1, -5},
+		{footprint: Footprint{Slots: 14}}:  {Slots, 14, 10},
 	} {
 		if actual := load.FindShortfall(free); actual != expected {
 			t.Errorf("shortfall of %+v = %+v, expected %+v", load, actual, expected)

@@ -1424,7 +1424,9 @@ type Task struct {
 	// Nil if the job has never had a recovery point, nor an interval for one.
 	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
-	Verdict  *Verdict  `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// What a save would store by the last measurement of an agent, with a margin; 0 before the first. See ledger.EstimateStateBytes.
+	MeasuredStateBytes int64    `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
+	Verdict            *Verdict `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
 	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
@@ -1709,6 +1711,13 @@ func (x *Task) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Task) GetMeasuredStateBytes() int64 {
+	if x != nil {
+		return x.MeasuredStateBytes
+	}
+	return 0
 }
 
 func (x *Task) GetVerdict() *Verdict {
@@ -4641,7 +4650,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xdd\x0e\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x90\x0f\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4683,7 +4692,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
 	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
+	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x1f\n" +

@@ -1119,6 +1119,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredStateBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredStateBytes))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ExtendedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtendedAt))
 		i--
@@ -4462,6 +4469,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.ExtendedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtendedAt))
+	}
+	if m.MeasuredStateBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredStateBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9549,6 +9559,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExtendedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredStateBytes", wireType)
+			}
+			m.MeasuredStateBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeasuredStateBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -175,6 +175,7 @@ type Report struct {
 	//	*Report_Sensor
 	//	*Report_Disk
 	//	*Report_Unpacking
+	//	*Report_StateSize
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
@@ -318,6 +319,15 @@ func (x *Report) GetUnpacking() *UnpackingReport {
 	return nil
 }
 
+func (x *Report) GetStateSize() *StateSizeReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_StateSize); ok {
+			return x.StateSize
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetRestoreWait() *RestoreWaitReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_RestoreWait); ok {
@@ -398,6 +408,10 @@ type Report_Unpacking struct {
 	Unpacking *UnpackingReport `protobuf:"bytes,150,opt,name=unpacking,proto3,oneof"`
 }
 
+type Report_StateSize struct {
+	StateSize *StateSizeReport `protobuf:"bytes,220,opt,name=state_size,json=stateSize,proto3,oneof"`
+}
+
 type Report_RestoreWait struct {
 	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
 }
@@ -433,6 +447,8 @@ func (*Report_Sensor) isReport_Kind() {}
 func (*Report_Disk) isReport_Kind() {}
 
 func (*Report_Unpacking) isReport_Kind() {}
+
+func (*Report_StateSize) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
 
@@ -679,6 +695,59 @@ func (x *UnpackingReport) GetUnpackedBytes() int64 {
 	return 0
 }
 
+// StateSizeReport sets Task.measured_state_bytes.
+type StateSizeReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	ByteCount     int64                  `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateSizeReport) Reset() {
+	*x = StateSizeReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSizeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSizeReport) ProtoMessage() {}
+
+func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSizeReport.ProtoReflect.Descriptor instead.
+func (*StateSizeReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StateSizeReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *StateSizeReport) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // SensorReport changes Agent.sensor_lost.
 type SensorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -689,7 +758,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +770,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +783,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -738,7 +807,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +819,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +832,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -799,7 +868,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +880,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +893,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetCell() string {
@@ -864,7 +933,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +945,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +958,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -971,7 +1040,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1052,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1065,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1101,7 +1170,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1182,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1195,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1156,7 +1225,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1237,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1250,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1220,7 +1289,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1301,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1314,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1296,7 +1365,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1377,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1390,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1362,7 +1431,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1443,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1456,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1458,7 +1527,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1539,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1552,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1537,7 +1606,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1618,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1631,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1652,7 +1721,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1733,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1746,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -1711,7 +1780,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1792,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1805,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1811,7 +1880,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1892,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1905,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1886,7 +1955,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1967,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1980,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -1942,7 +2011,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2023,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2036,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2011,7 +2080,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf2\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\a\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2025,7 +2094,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
 	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x12>\n" +
-	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12D\n" +
+	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12?\n" +
+	"\n" +
+	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12.\n" +
@@ -2043,7 +2114,11 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\"l\n" +
 	"\x0fUnpackingReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12%\n" +
-	"\x0eunpacked_bytes\x18\x02 \x01(\x03R\runpackedBytes\"\"\n" +
+	"\x0eunpacked_bytes\x18\x02 \x01(\x03R\runpackedBytes\"d\n" +
+	"\x0fStateSizeReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"\"\n" +
 	"\fSensorReport\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
@@ -2169,7 +2244,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -2179,92 +2254,95 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*RestoreWaitReport)(nil),    // 5: umbra.ledger.RestoreWaitReport
 	(*DiskReport)(nil),           // 6: umbra.ledger.DiskReport
 	(*UnpackingReport)(nil),      // 7: umbra.ledger.UnpackingReport
-	(*SensorReport)(nil),         // 8: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 9: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 10: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 11: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 12: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 13: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 14: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 15: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 16: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 17: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 18: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 19: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 20: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 21: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 22: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 23: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 24: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 25: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 26: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 27: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 28: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 29: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 30: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 31: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 32: umbra.ledger.Amendment
-	(*Content)(nil),              // 33: umbra.ledger.Content
-	(*Decision)(nil),             // 34: umbra.ledger.Decision
-	(*Replica)(nil),              // 35: umbra.ledger.Replica
+	(*StateSizeReport)(nil),      // 8: umbra.ledger.StateSizeReport
+	(*SensorReport)(nil),         // 9: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 10: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 11: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 12: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 13: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 14: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 15: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 16: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 17: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 18: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 19: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 20: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 21: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 22: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 23: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 24: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 25: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 26: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 27: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 28: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 29: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 31: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 32: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 33: umbra.ledger.Amendment
+	(*Content)(nil),              // 34: umbra.ledger.Content
+	(*Decision)(nil),             // 35: umbra.ledger.Decision
+	(*Replica)(nil),              // 36: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	25, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	26, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	9,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	11, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	12, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	14, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	15, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	16, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	17, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	8,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	10, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	12, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	13, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	15, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	16, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	17, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	18, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	9,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
 	6,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
 	7,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	5,  // 12: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	13, // 13: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	3,  // 14: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	4,  // 15: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	1,  // 16: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 17: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 18: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 19: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 20: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	26, // 22: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	10, // 23: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	27, // 24: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 25: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	26, // 26: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	10, // 27: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	28, // 28: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	27, // 29: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 30: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 31: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	21, // 32: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	29, // 33: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	19, // 34: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	30, // 35: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	18, // 36: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	31, // 37: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	32, // 38: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	21, // 39: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	33, // 40: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	32, // 41: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	34, // 42: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	19, // 43: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	26, // 44: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	22, // 45: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	24, // 46: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	31, // 47: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	26, // 48: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	22, // 49: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	35, // 50: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	8,  // 12: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	5,  // 13: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	14, // 14: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	3,  // 15: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	4,  // 16: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	1,  // 17: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 18: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 19: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 20: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 22: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 23: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	27, // 24: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	11, // 25: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	28, // 26: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 27: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	27, // 28: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	11, // 29: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	29, // 30: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	28, // 31: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 32: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 33: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	22, // 34: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	30, // 35: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	20, // 36: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	31, // 37: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	19, // 38: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	32, // 39: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	33, // 40: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	22, // 41: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	34, // 42: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	33, // 43: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	35, // 44: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	20, // 45: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	27, // 46: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 47: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	25, // 48: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	32, // 49: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	27, // 50: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 51: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	36, // 52: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2284,6 +2362,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Sensor)(nil),
 		(*Report_Disk)(nil),
 		(*Report_Unpacking)(nil),
+		(*Report_StateSize)(nil),
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
@@ -2295,7 +2374,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.Ownership = task.Ownership
 	next.ExitCode = task.ExitCode
 	next.Failure = task.Failure
-	next.Usage, next.Verdict = task.Usage, task.Verdict
+	next.Usage, next.MeasuredStateBytes, next.Verdict = task.Usage, task.MeasuredStateBytes, task.Verdict
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells

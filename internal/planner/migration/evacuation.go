@@ -37,7 +37,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	var queue []*ledgerpb.Task
 	var stateBytes int64
 	for _, task := range slices.Collect(cell.Tasks()) {
-		stateBytes += ledger.GetCheckpointBytes(task.Spec)
+		stateBytes += ledger.EstimateStateBytes(task)
 		switch {
 		case lifecycle.KeepsWindow(cell.Record, task):
 		case !ledger.IsStarted(task):
@@ -115,7 +115,7 @@ func (m *Manager) estimateMaintenanceWireTime(cellName string) int64 {
 	for _, cell := range m.replicas.FindPlatformOf(cellName).Cells {
 		if cell.Record.DrainsForMaintenance {
 			for task := range cell.StartedTasks {
-				byteCount += ledger.GetCheckpointBytes(task.Spec)
+				byteCount += ledger.EstimateStateBytes(task)
 			}
 		}
 	}

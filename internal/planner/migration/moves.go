@@ -92,8 +92,8 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
-		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + ledger.GetCheckpointBytes(task.Spec) + ledger.SumInputBytes(task.Spec)
-		move.ExpiresAt += moveTimeoutFactor * m.replicas.EstimateTransferTime(task.Cell, byteCount)
+		transfer := m.replicas.PlanTransfer(now, task, ledger.EstimateStateBytes(task)+ledger.SumInputBytes(task.Spec), now)
+		move.ExpiresAt += moveTimeoutFactor * (transfer.End - now)
 		if task.Spec.StopGracePeriod > 0 {
 			move.ExpiresAt += task.Spec.StopGracePeriod
 			move.GraceDeadline = max(now, lifecycle.ComputeLatestHandoff(now, task)-m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task)))
@@ -152,9 +152,9 @@ func (m *Manager) mustShareStorage(now int64, object *ledgerpb.Object, task *led
 	if name == "" || !ledger.CanShareStorage(task) {
 		return false
 	}
-	requirement := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: ledger.GetUnpackedStorage(task, name)}}
+	requirement := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.NewLoad(timeline.Storage, ledger.GetUnpackedStorage(task, name))}
 	if ledger.FindReplica(object, name) == nil {
-		requirement.Load.Storage += object.ReservedBytes
+		requirement.Load.Add(timeline.Storage, object.ReservedBytes)
 	}
 	target := m.state.Cell(name)
 	return !requirement.Load.FitsIn(target.GetVacancy()) || !target.Timeline.CanReserve(requirement)

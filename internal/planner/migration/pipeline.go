@@ -1,11 +1,10 @@
 package migration
 
 import (
-	"cmp"
-
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
 // The moves out of a platform form a pipeline, and admission to it is the only queue of moves. A source's
@@ -88,30 +87,13 @@ func (p Pipeline) IsFullFor(task *ledgerpb.Task) bool {
 		return p.moveCount >= MaxConcurrentMoves
 	}
 	waitTime := p.ByteCount * 1000 / p.backplaneRate
-	return p.moveCount >= MaxConcurrentMoves || p.moveCount >= usualConcurrentMoves && waitTime >= pipelineDuration || estimateDirtyShare(task, waitTime)*staleShareDivisor > 1
+	return p.moveCount >= MaxConcurrentMoves || p.moveCount >= usualConcurrentMoves && waitTime >= pipelineDuration || replication.EstimateDirtyShare(task, waitTime)*staleShareDivisor > 1
 }
 
-// EstimateMoveBytes returns the bytes that the source must send to move the task. Before the move
-// has a target, it assumes one that holds the last version that has left the cell, unless none could take the job.
+// EstimateMoveBytes is [replication.EstimateMoveBytes], or the whole state if no holder of a version could take the job.
 func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
-	held := ledger.FindOffCellCheckpoint(task)
-	if chain := task.Move.GetChain(); len(chain) > 0 {
-		object := m.state.Object(task.Id)
-		held = ledger.FindHeldCheckpoint(task, object, chain[0])
-		if ledger.FindReplica(object, chain[0]).GetFetching() {
-			held = task.Checkpoint
-		}
-	} else if m.cellsLackingHolder[task.Id] != "" {
-		held = nil
+	if len(task.Move.GetChain()) == 0 && m.cellsLackingHolder[task.Id] != "" {
+		return ledger.EstimateStateBytes(task)
 	}
-	share := 1.0
-	if ledger.HasData(held.GetContent()) {
-		share = min(1, estimateDirtyShare(task, ledger.ComputeUnsavedTime(task, held, m.state.Time())))
-	}
-	return int64(share * float64(ledger.GetCheckpointBytes(task.Spec)))
-}
-
-// estimateDirtyShare returns the share of its state that the job is declared to rewrite in runTime.
-func estimateDirtyShare(task *ledgerpb.Task, runTime int64) float64 {
-	return float64(task.Spec.DirtyMillionths) / 1e6 * float64(runTime) / float64(cmp.Or(ledger.GetReplicationInterval(task), task.Spec.Duration))
+	return replication.EstimateMoveBytes(m.state, task)
 }

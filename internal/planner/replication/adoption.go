@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // The cells hold acknowledged versions, and also recovery points, partial transfers and the results of retried
@@ -299,7 +300,7 @@ func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledger
 func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, version *ledgerpb.ListedVersion) {
 	point := version.Checkpoint
 	for _, holder := range version.Holders {
-		if cell := m.state.Cell(holder.Cell); ledger.FindReplica(object, cell.Name) != nil || object.ReservedBytes <= cell.GetVacancy().Storage {
+		if cell := m.state.Cell(holder.Cell); ledger.FindReplica(object, cell.Name) != nil || object.ReservedBytes <= cell.GetVacancy().Get(timeline.Storage) {
 			m.DesignateReplica(object, cell.Record).Point = point.Content
 		}
 	}

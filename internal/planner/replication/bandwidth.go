@@ -149,14 +149,6 @@ func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cel
 	return max(interval, min(spec.Duration/2, lifecycle.ComputeDirtyBytes(spec)*1000/max(rate, guaranteedRate, 1)))
 }
 
-// EstimateTransferTime returns the milliseconds that byteCount takes on the named cell's backplane.
-func (m *Manager) EstimateTransferTime(cellName string, byteCount int64) int64 {
-	if byteCount == 0 {
-		return 0
-	}
-	return byteCount * 1000 / m.FindPlatformOf(cellName).GetBackplaneRate()
-}
-
 // EstimateStagingTime returns the milliseconds that cell needs to receive the
 // task's inputs and checkpoint before a new instance can start there.
 func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {

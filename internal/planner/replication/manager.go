@@ -65,6 +65,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 	}
 	for _, task := range change.Tasks {
 		m.observeTask(task.Old, task.New)
+		m.observeTransfers(task.Old, task.New)
 		m.inputLocations.observeTask(m.state.Time(), task.Old, task.New)
 	}
 	for _, object := range change.Objects {

@@ -16,6 +16,8 @@ type Platform struct {
 	// Cells is in order of name, and not empty.
 	Cells   []*ledger.Cell
 	traffic periodicTraffic
+	// senderIDs holds the tasks that reserve time on the backplane.
+	senderIDs ledger.IDSet
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.
 	fetchCount int
 	// incomingMoveCount is the number of moves whose only receiver is on the platform.

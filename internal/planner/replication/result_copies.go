@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A restored task does not adopt a result, or a version with new outputs, that has fewer copies than its checkpoint. So that no such
@@ -59,7 +60,7 @@ func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.Liste
 	object := m.editObject(0, task)
 	isUnusable := func(holder *ledgerpb.Replica) bool {
 		return !lifecycle.IsConnected(m.state, holder.Cell) ||
-			ledger.FindReplica(object, holder.Cell) == nil && object.ReservedBytes > m.state.Cell(holder.Cell).GetVacancy().Storage
+			ledger.FindReplica(object, holder.Cell) == nil && object.ReservedBytes > m.state.Cell(holder.Cell).GetVacancy().Get(timeline.Storage)
 	}
 	if len(chosen.GetCheckpoint().GetContent().GetStateTree()) == 0 || slices.ContainsFunc(slices.Concat(result.Holders, chosen.Holders), isUnusable) {
 		return nil, nil

@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // This file keeps the object of a finished task for later use: as an input of others, or by the task itself.
@@ -48,7 +49,7 @@ func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb
 	for _, replica := range object.Replicas {
 		// A cell deletes every newer version once it learns that the task has finished, so its receipts count only after it knows of the requeue.
 		replica.Grant, replica.Fetching = transaction.Sequence, false
-		if growth := object.ReservedBytes - old.ReservedBytes; growth > max(0, m.state.Cell(replica.Cell).GetVacancy().Storage) {
+		if growth := object.ReservedBytes - old.ReservedBytes; growth > max(0, m.state.Cell(replica.Cell).GetVacancy().Get(timeline.Storage)) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "cell %q holds the checkpoint of task %q, and lacks %d bytes of storage for the next", replica.Cell, task.RequestId, growth)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // a result of unknown size, and repair releases its state only later.
 func GetStorageRequirement(now int64, task *ledgerpb.Task, occupation timeline.Grant) timeline.Grant {
 	start := min(occupation.Start, max(now, task.Spec.EarliestStart))
-	return timeline.Grant{Start: start, End: occupation.End, Load: timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}}
+	return timeline.Grant{Start: start, End: occupation.End, Load: timeline.NewLoad(timeline.Storage, ledger.ComputeReservedBytes(task.Spec))}
 }
 
 // isUnplaced reports whether object, which may be nil, has neither a version nor a replica.
@@ -62,7 +62,7 @@ func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, 
 	if object.ReservedBytes == 0 {
 		return !IsStorageOvercommitted(cell), false
 	}
-	occupation := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: object.ReservedBytes}}
+	occupation := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.NewLoad(timeline.Storage, object.ReservedBytes)}
 	if isPlanned := object.CreatedAt == 0 && ledger.HasAdvanceReservation(task); isPlanned {
 		occupation.Start = max(now, task.Reservation[0].Start)
 		return cell.Timeline.CanReserve(occupation), false
@@ -71,7 +71,9 @@ func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, 
 }
 
 // IsStorageOvercommitted reports whether the ledger refuses any new replica on cell, even an empty one.
-func IsStorageOvercommitted(cell *ledger.Cell) bool { return cell.GetVacancy().Storage < 0 }
+func IsStorageOvercommitted(cell *ledger.Cell) bool {
+	return cell.GetVacancy().Get(timeline.Storage) < 0
+}
 
 // ReserveStorage sets the StorageCells of task, a new record with an advance reservation: its own
 // cell and, unless its object has replicas already, keptCells and as many others as its copies need.
@@ -96,7 +98,7 @@ func (m *Manager) ReserveStorage(now int64, task *ledgerpb.Task, keptCells []str
 func (m *Manager) claimStorage(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
 	for _, name := range task.StorageCells {
 		cell := m.state.Cell(name)
-		if cell != nil && CanTakeCopy(now, cell) && (timeline.Load{Storage: object.ReservedBytes}).FitsIn(cell.GetVacancy()) {
+		if cell != nil && CanTakeCopy(now, cell) && timeline.NewLoad(timeline.Storage, object.ReservedBytes).FitsIn(cell.GetVacancy()) {
 			m.DesignateReplica(object, cell.Record)
 		}
 	}
@@ -139,7 +141,7 @@ func (m *Manager) HasStorageForPoints(task *ledgerpb.Task, cellName string) bool
 		if old := m.state.Task(task.Id); name == cellName && (!ledger.IsStarted(old) || name != old.Cell && name != old.Move.GetTarget()) {
 			byteCount += ledger.GetUnpackedStorage(task, name)
 		}
-		return m.state.Cell(name).GetVacancy().Storage >= byteCount
+		return m.state.Cell(name).GetVacancy().Get(timeline.Storage) >= byteCount
 	}
 	return (ledger.FindReplica(object, cellName) != nil || hasRoom(cellName, object.GetReservedBytes()+missingBytes)) &&
 		!slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool { return !hasRoom(replica.Cell, missingBytes) })
