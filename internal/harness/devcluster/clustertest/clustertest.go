@@ -50,9 +50,12 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return binary, nil
 })
 
-// BuildBinary returns the path of an umbra executable built from the checkout.
+// BuildBinary returns the path of an umbra executable built from the checkout. With -short it skips the test.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits the tests on real processes")
+	}
 	binary, err := buildOnce()
 	if err != nil {
 		t.Fatal(err)

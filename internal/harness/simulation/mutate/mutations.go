@@ -64,7 +64,7 @@ func listMutations() []mutation {
 			{"planner/dependency/graph.go", "&& g.producers[task.Id] != nil {", "&& g.producers[task.Id] != nil && false {"},
 		}},
 		{name: "requeue-once", edits: []edit{
-			{"planner/calls.go", "(isRefuse || ", "(isRefuse || command.GetRequeue() != nil || "},
+			{"planner/calls.go", "&& isRefuse\n", "&& (isRefuse || command.GetRequeue() != nil)\n"},
 		}},
 		{name: "call-record", edits: []edit{
 			{"planner/calls.go", "if id == key.id {", "if id == key.id && false {"},
