@@ -75,7 +75,7 @@ func newAgentCommand() *cobra.Command {
 
 func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	config := options.config
-	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
+	config.Logger = newServiceLogger(command, options.logLevel)
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func serveCells(ctx context.Context, config agent.Config, options agentFlags) er
 	} else {
 		config.ExecDriver, config.AwaitEngine = execDriver, execDriver.AwaitEngine
 		config.Engine, config.EngineUnavailable = execDriver.DescribeEngine()
-		config.Logger.Info("exec jobs are available", "limiter", execDriver.DescribeLimiter())
+		config.Limiter = execDriver.DescribeLimiter()
 	}
 	return agent.Run(ctx, config)
 }

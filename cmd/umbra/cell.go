@@ -93,6 +93,7 @@ func addCellDetails(rows *table, cell *umbrav1.Cell) {
 	rows.addField("State", formatEnum(cell.State))
 	rows.addField("Conditions", describeConditions(cell))
 	rows.addField("No exec jobs", cell.ExecUnavailable)
+	rows.addField("Limiter", cell.Limiter)
 	rows.addField("Process mode", cell.ProcessEngine)
 	rows.addField("No process mode", cell.ProcessUnavailable)
 	rows.addField("Power", describeBudget(cell.ReservedPowerWatts, cell.PowerLimitWatts, cell.SafetyPowerWatts))

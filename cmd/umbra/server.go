@@ -31,7 +31,7 @@ JSON lines on standard error.`,
 		Example: "  umbra server --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			config.Logger = newServiceLogger(command, logLevel)
 			config.Metrics = prometheus.NewRegistry()
 			injector, err := openFaultSocket(faultSocket, config.Logger, config.Metrics)
 			if err != nil {

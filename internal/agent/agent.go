@@ -58,6 +58,8 @@ type Config struct {
 	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
 	ExecDriver      driver.Driver
 	ExecUnavailable string
+	// Limiter describes what limits the jobs of ExecDriver.
+	Limiter string
 	// Engine runs jobs in process mode. If it is nil although ExecDriver is not, EngineUnavailable says why.
 	Engine            *ledgerpb.Engine
 	EngineUnavailable string
@@ -140,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.metrics, err = newMetrics(a); err != nil {
 		return err
 	}
-	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
+	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "limiter", a.Limiter, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
 	a.goroutines.Go(a.lease.run)
@@ -169,7 +171,7 @@ func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
 		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(),
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
-		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable),
+		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable), Limiter: core.SanitizeMessage(a.Limiter),
 	}
 	storageBytes, memoryBytes, err := measureCapacity(a.DataDirectory)
 	if record.StorageBytes == 0 {

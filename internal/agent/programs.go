@@ -34,6 +34,10 @@ func (m *programMeter) addUsage(usage driver.Usage) {
 	}
 }
 
+func (c *cell) computeCoreCount(milliwatts int64) float64 {
+	return float64(milliwatts) / float64(cmp.Or(c.corePower.Load(), hardware.DefaultCoreMilliwatts))
+}
+
 // grantPower gives an instance its share. A program is limited to the cores that the share pays for, and the sensor is told what it uses.
 func (c *cell) grantPower(w *workspace, share float64) {
 	instance, isMetered := w.instance.(driver.Metered)
@@ -43,7 +47,7 @@ func (c *cell) grantPower(w *workspace, share float64) {
 	}
 	grantedMilliwatts := int64(math.Round(share * float64(w.job.Task.Spec.Power)))
 	if grantedMilliwatts > 0 { // A suspension stops the program anyway, and must not cancel its debt.
-		instance.SetCoreLimit(float64(grantedMilliwatts) / float64(cmp.Or(c.corePower.Load(), hardware.DefaultCoreMilliwatts)))
+		instance.SetCoreLimit(c.computeCoreCount(grantedMilliwatts))
 	}
 	w.instance.SetPowerShare(share)
 	usage, _ := instance.GetUsage()

@@ -167,6 +167,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	}
 	c.applyInput(func(int64) { w.epoch = task.Epoch })
 	w.job.Task, w.resumeWork = task, ledger.GetResumePoint(task).GetWorkDone()
+	w.job.CoreCount = c.computeCoreCount(task.Spec.Power)
 	w.instance, err = jobDriver.Start(ctx, w.job)
 	if driver.IsExhaustion(err) {
 		return nil, err

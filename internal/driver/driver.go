@@ -91,6 +91,8 @@ type Job struct {
 	InputCacheDirectory string
 	// Image is nil for a job that uses the cell's system directories.
 	Image *Image
+	// CoreCount is the core limit at a power share of 1, or 0 if there is none.
+	CoreCount float64
 	// ScratchDirectory is for the driver's own files. Checkpoints omit it.
 	ScratchDirectory string
 	Host             Host

@@ -128,6 +128,8 @@ type Cell struct {
 	PublicationSequence  uint64 `protobuf:"varint,23,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	// Why the cell's agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,24,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
+	// What limits and meters the cell's exec jobs: "cgroup v2", "cgroup v1", or "polling: " and the reason.
+	Limiter string `protobuf:"bytes,27,opt,name=limiter,proto3" json:"limiter,omitempty"`
 	// The engine with which the cell runs jobs in process mode, and a digest of its system directories.
 	ProcessEngine string `protobuf:"bytes,70,opt,name=process_engine,json=processEngine,proto3" json:"process_engine,omitempty"`
 	// Why the cell runs no job in process mode; empty if it does.
@@ -353,6 +355,13 @@ func (x *Cell) GetPublicationSequence() uint64 {
 func (x *Cell) GetExecUnavailable() string {
 	if x != nil {
 		return x.ExecUnavailable
+	}
+	return ""
+}
+
+func (x *Cell) GetLimiter() string {
+	if x != nil {
+		return x.Limiter
 	}
 	return ""
 }
@@ -1293,7 +1302,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\f\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\f\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -1322,7 +1331,8 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x0edrain_blockers\x18\x15 \x03(\tR\rdrainBlockers\x123\n" +
 	"\x15publisher_incarnation\x18\x16 \x01(\x04R\x14publisherIncarnation\x121\n" +
 	"\x14publication_sequence\x18\x17 \x01(\x04R\x13publicationSequence\x12)\n" +
-	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12%\n" +
+	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12\x18\n" +
+	"\alimiter\x18\x1b \x01(\tR\alimiter\x12%\n" +
 	"\x0eprocess_engine\x18F \x01(\tR\rprocessEngine\x12/\n" +
 	"\x13process_unavailable\x18G \x01(\tR\x12processUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\x19 \x01(\bR\n" +

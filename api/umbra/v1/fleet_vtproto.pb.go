@@ -177,6 +177,15 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.Limiter) > 0 {
+		i -= len(m.Limiter)
+		copy(dAtA[i:], m.Limiter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Limiter)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.MissingCopyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCopyCount))
 		i--
@@ -587,6 +596,10 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.MissingCopyCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingCopyCount))
+	}
+	l = len(m.Limiter)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.QuarantineReason)
 	if l > 0 {
@@ -1228,6 +1241,38 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Limiter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Limiter = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineReason", wireType)

@@ -3,7 +3,6 @@ package inputs_test
 import (
 	"archive/tar"
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -54,13 +53,8 @@ func (c testCluster) testJobsShareNoLockOrChangeTime(t *testing.T) {
 	})
 
 	c.runTask(t, "second-lock", newLockingSpec(""), logs)
-	spec := newSpec("flock -n /umbra/bin/umbra true")
+	spec := newSpec("flock -n /umbra/bin/umbra echo locked")
 	spec.Cells = []string{"p1-c1"}
-	require.Value(c.Tenant.Submit(t.Context(), "host-lock", spec))
-	var violation error
-	if task := require.Value(c.Tenant.Wait(t.Context(), "", "host-lock", nil)); task.GetExitCode() == 1 {
-		violation = errors.New("a job saw another's lock on the umbra program")
-	}
-	require.ExpectedFailure(t, "locks-on-host-files", violation)
+	c.runTask(t, "host-lock", spec, "locked\n")
 	require.Value(c.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "first-lock"}))
 }

@@ -3,12 +3,15 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -131,8 +134,11 @@ func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, er
 
 func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 	spec := job.Task.Spec
+	coreCount := int(min(cmp.Or(math.Ceil(job.CoreCount), math.Inf(1)), float64(runtime.NumCPU())))
 	variables := map[string]string{
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": sandbox.WorkingDirectory, "LANG": "C.UTF-8",
+		// OpenMP, BLAS libraries, nproc and Python do not read the CPU limit of a cgroup.
+		"OMP_NUM_THREADS": strconv.Itoa(coreCount), "PYTHON_CPU_COUNT": strconv.Itoa(coreCount),
 	}
 	var rootDirectory string
 	commandPath := path.Dir(sandbox.ExecutablePath)
@@ -170,11 +176,16 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 	for inputPath, source := range job.InputSources {
 		mounts[path.Join(sandboxInputDirectory, inputPath)] = source
 	}
+	var sharedDirectory string
+	if len(job.InputSources) > 0 || job.Image != nil {
+		sharedDirectory = job.InputCacheDirectory
+	}
 	return sandbox.Spec{
 		Command: spec.Exec.Command, Environment: environment, StateDirectory: job.StateDirectory, RootDirectory: rootDirectory,
-		ReadOnlyMounts: mounts, SharedDirectory: job.InputCacheDirectory,
+		ReadOnlyMounts: mounts, SharedDirectory: sharedDirectory,
 		StorageBytes:   spec.StateBytes,
 		MemoryBytes:    spec.MemoryBytes,
+		CoreCount:      coreCount,
 		Cgroup:         d.cgroup,
 		AllowNetwork:   d.config.AllowNetwork,
 		GetLeaseExpiry: job.Host.GetLeaseExpiry,

@@ -49,3 +49,13 @@ func TestEpochNeedsNoWriteToTheDisk(t *testing.T) {
 		t.Errorf("stdout = %q, expected epoch 3", stdout)
 	}
 }
+
+func TestJobUnderTheEngineSeesItsMemoryLimitAndTheCPUTopology(t *testing.T) {
+	t.Parallel()
+	j := startProcessScript(t, `cat /sys/fs/cgroup/memory/memory.limit_in_bytes /sys/devices/system/cpu/cpu0/topology/core_id`,
+		func(spec *ledgerpb.Spec) { spec.MemoryBytes = 123 << 20 })
+	j.requireSuccess()
+	if stdout := j.readLog(joblog.Stdout); stdout != "128974848\n0\n" {
+		t.Errorf("stdout = %q, expected the memory limit and core 0", stdout)
+	}
+}

@@ -44,6 +44,8 @@ const (
 	MemoryFileLink = "/memfd:runsc-memory (deleted)"
 	// RootPrefix precedes the path of a job's file in the links of /proc.
 	RootPrefix = "/root"
+	// CPUDirectory, of the caller's root, replaces that of the engine, which has no topology.
+	CPUDirectory = "/sys/devices/system/cpu"
 	// PatchLevel is the line of "runsc --version" that deploy/runsc-patches adds.
 	// An engine without it changes the results of jobs, and cannot restore the images of one that has it.
 	PatchLevel      = "umbra_patches_1"
@@ -85,11 +87,11 @@ type Container struct {
 // that starts the engine. That exits once the job runs, and the engine stays.
 func (c Container) PrepareLaunch() (command []string, err error) {
 	type object = map[string]any
-	var mounts []object
+	mounts := []object{{"destination": "/sys/fs/cgroup", "type": "cgroup"}}
 	for _, path := range []string{"/tmp", "/dev/shm"} {
 		mounts = append(mounts, object{"destination": path, "type": "tmpfs", "options": []string{"mode=1777", fmt.Sprint("size=", c.MemoryBytes)}})
 	}
-	for _, path := range c.WritableDirectories {
+	for _, path := range slices.Concat(c.WritableDirectories, []string{CPUDirectory}) {
 		mounts = append(mounts, object{"destination": path, "source": path, "type": "bind"})
 	}
 	capabilities := []string{"CAP_SETUID", "CAP_SETGID", "CAP_SETFCAP"}

@@ -53,9 +53,11 @@ def check_wait(call, expected, unblock):
 
 func TestPauseDoesNotShortenABlockedCall(t *testing.T) {
 	for name, source := range map[string]string{
-		"write":   `check_call(lambda: os.write(writer, DATA), len(DATA), lambda: read_data(reader))`,
-		"writev":  `check_call(lambda: os.writev(writer, [DATA[:9], DATA[9:MIB], b"", DATA[MIB:]]), len(DATA), lambda: read_data(reader))`,
-		"send":    `check_call(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
+		"write":  `check_call(lambda: os.write(writer, DATA), len(DATA), lambda: read_data(reader))`,
+		"writev": `check_call(lambda: os.writev(writer, [DATA[:9], DATA[9:MIB], b"", DATA[MIB:]]), len(DATA), lambda: read_data(reader))`,
+		"send":   `check_call(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
+		"write of a process that is not dumpable": `def wait_until_blocked(): select.select([reader], [], [])
+` + clearDumpable + `check_call(lambda: os.write(writer, DATA), len(DATA), lambda: read_data(reader))`,
 		"sendmsg": `check_call(lambda: left.sendmsg([DATA[:MIB], DATA[MIB:]]), len(DATA), lambda: read_data(right.detach()))`,
 		"sendfile": `source = os.memfd_create("source"); os.write(source, DATA)
 check_call(lambda: os.sendfile(left.fileno(), source, 0, 2 * len(DATA)), len(DATA), lambda: read_data(right.detach()))`,

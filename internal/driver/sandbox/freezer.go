@@ -282,7 +282,9 @@ func callPtrace(request, threadID int, data uintptr) error {
 // cannot stop while that child is stopped, and stops before it runs again. A thread also sleeps
 // while it creates a process, and that child would start untraced, so the child must exist.
 func (f *freezer) isWaitingForVforkChild(threadID int) bool {
-	if !isVforkCall(readText(getThreadDirectory(threadID) + "/syscall")) {
+	// The call of a process that is not dumpable is hidden.
+	call := readText(getThreadDirectory(threadID) + "/syscall")
+	if call != "" && !isVforkCall(call) {
 		return false
 	}
 	for _, childID := range listChildren(threadID) {
@@ -296,7 +298,7 @@ func (f *freezer) isWaitingForVforkChild(threadID int) bool {
 	if f.vforkSeenAt[threadID].IsZero() {
 		f.vforkSeenAt[threadID] = time.Now()
 	}
-	return time.Since(f.vforkSeenAt[threadID]) >= unprovenVforkDelay
+	return call != "" && time.Since(f.vforkSeenAt[threadID]) >= unprovenVforkDelay
 }
 
 // isVforkCall takes the content of /proc/PID/syscall. The filter refuses clone3, whose flags are not among its arguments.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/mailbox"
 )
@@ -30,6 +31,8 @@ const unrecordedSuccessStatus = 77
 // guestSetup is the second argument. The job's command follows.
 type guestSetup struct {
 	MaxBodyBytes int64
+	// CgroupFiles are for the engine's own cgroups, which are of version 1, and show these limits to the job.
+	CgroupFiles map[string]string
 }
 
 // guestExit is the content of ExitFileName.
@@ -39,7 +42,7 @@ type guestExit struct {
 }
 
 func buildGuestCommand(spec Spec) ([]string, error) {
-	config, err := json.Marshal(guestSetup{spec.Engine.MaxBodyBytes})
+	config, err := json.Marshal(guestSetup{spec.Engine.MaxBodyBytes, listCgroupFiles(spec, false)})
 	var loader []string
 	if spec.Loader != "" {
 		loader = []string{getLoaderPath(spec), "--library-path", libraryDirectory}
@@ -70,6 +73,9 @@ func runGuest(arguments []string) error {
 	signal.Notify(make(chan os.Signal, 1))
 	var config guestSetup
 	if err := json.Unmarshal([]byte(arguments[0]), &config); err != nil {
+		return err
+	}
+	if err := writeFiles(cgroup.MountPoint, config.CgroupFiles); err != nil {
 		return err
 	}
 	listener, err := net.Listen("unix", guestSocketPath)

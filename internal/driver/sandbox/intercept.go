@@ -6,6 +6,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +18,9 @@ import (
 const (
 	// maxUnconfinedSessions is how many sessions a job may have at once, and still run on every CPU.
 	maxUnconfinedSessions = 16
+	// Calls that wait for a hostFileLock are retried after lockRetryInterval, and take at most one part in lockRetryCostRatio of a core.
+	lockRetryInterval  = 20 * time.Millisecond
+	lockRetryCostRatio = 20
 )
 
 // The kernel's struct seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -49,10 +54,13 @@ type interceptor struct {
 	// freeSessionCount is how many more sessions are certain to be within maxUnconfinedSessions.
 	freeSessionCount int
 	isConfined       bool
+	locks            hostFileLocks
+	// lockWaiters are the flock calls that have no answer yet.
+	lockWaiters []notification
 }
 
 func newInterceptor(n *namespaces, listener, ownerID int) *interceptor {
-	return &interceptor{namespaces: n, listener: listener, ownerID: ownerID}
+	return &interceptor{namespaces: n, listener: listener, ownerID: ownerID, locks: hostFileLocks{tree: n.tree}}
 }
 
 // serveCalls closes the listener once ctx has ended. It takes no thread while it waits.
@@ -61,16 +69,44 @@ func (i *interceptor) serveCalls(ctx context.Context) {
 	file := os.NewFile(uintptr(i.listener), "listener")
 	context.AfterFunc(ctx, func() { file.Close() })
 	connection, _ := file.SyscallConn() // fails only for a nil file
-	_ = connection.Read(func(listener uintptr) (isDone bool) {
-		for ctx.Err() == nil && pollInput(listener)&(unix.POLLIN|unix.POLLERR) != 0 {
-			// An interrupted poll gives POLLERR. The receipt fails if the caller was interrupted.
-			var call notification
-			if pollInput(listener)&unix.POLLIN != 0 && i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) == nil {
-				i.answerCall(&call)
-			}
+	defer i.locks.releaseLocks(func(hostFileLock) bool { return true })
+	for ctx.Err() == nil {
+		_ = connection.Control(func(uintptr) { _ = file.SetReadDeadline(i.retryLocks()) }) // Both fail only once file is closed.
+		hadWaiters := len(i.lockWaiters) > 0
+		_ = connection.Read(func(uintptr) (isDone bool) {
+			i.answerPendingCalls(ctx)
+			return !hadWaiters && len(i.lockWaiters) > 0
+		})
+	}
+}
+
+func (i *interceptor) answerPendingCalls(ctx context.Context) {
+	for ctx.Err() == nil {
+		events := pollInput(uintptr(i.listener))
+		if events&(unix.POLLIN|unix.POLLERR) == 0 { // An interrupted poll gives POLLERR.
+			return
 		}
-		return false
-	})
+		// The receipt fails if the caller was interrupted.
+		var call notification
+		if events&unix.POLLIN != 0 && i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) == nil {
+			i.answerCall(&call)
+		}
+	}
+}
+
+// retryLocks returns when to call it again, or the zero time if no call waits.
+func (i *interceptor) retryLocks() time.Time {
+	startedAt, waiters := time.Now(), i.lockWaiters
+	i.lockWaiters = nil
+	for _, call := range waiters {
+		if i.callListener(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id)) == nil {
+			i.answerCall(&call)
+		}
+	}
+	if len(i.lockWaiters) == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(max(lockRetryInterval, lockRetryCostRatio*time.Since(startedAt)))
 }
 
 func (i *interceptor) callListener(request uintptr, argument unsafe.Pointer) error {
@@ -89,6 +125,19 @@ func (i *interceptor) answerCall(call *notification) {
 		if err == nil {
 			return
 		}
+	case unix.SYS_FALLOCATE:
+		if !i.isInMemory(statDescriptor(int(call.threadID), call.arguments[0])) {
+			err = unix.EDQUOT
+		}
+	case unix.SYS_FLOCK:
+		var isEmulated bool
+		if isEmulated, err = i.lockHostFile(call); isEmulated {
+			response.flags = 0
+		}
+		if errors.Is(err, unix.EWOULDBLOCK) && call.arguments[1]&unix.LOCK_NB == 0 {
+			i.lockWaiters = append(i.lockWaiters, *call)
+			return
+		}
 	case unix.SYS_SETSID:
 		err = i.admitSession(int(call.threadID))
 	case unix.SYS_SCHED_SETAFFINITY:
@@ -100,6 +149,40 @@ func (i *interceptor) answerCall(call *notification) {
 		response.flags, response.negatedErrno = 0, -int32(errno)
 	}
 	_ = i.callListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // fails only if the caller was interrupted
+}
+
+func (i *interceptor) statPath(path string) (status unix.Statx_t) {
+	_ = unix.Statx(unix.AT_FDCWD, getRootPath(i.tree.initID)+path, 0, unix.STATX_MNT_ID, &status) // fails only once the job is gone
+	return status
+}
+
+// isInMemory reports whether a file is in the job's /tmp or /dev/shm, or is one of memfd_create.
+func (i *interceptor) isInMemory(file unix.Statx_t) bool {
+	return getDevice(file) == getDevice(i.statPath(temporaryDirectory)) || getDevice(file) == findMemoryFileDevice()
+}
+
+var findMemoryFileDevice = sync.OnceValue(func() uint64 {
+	var status unix.Stat_t
+	if descriptor, err := unix.MemfdCreate("probe", unix.MFD_CLOEXEC); err == nil {
+		_, _ = unix.Fstat(descriptor, &status), unix.Close(descriptor) // A failure matches no file.
+	}
+	return status.Dev
+})
+
+func getDevice(file unix.Statx_t) uint64 { return unix.Mkdev(file.Dev_major, file.Dev_minor) }
+
+// lockHostFile takes a flock call. It leaves an invalid one to the kernel, and one for a file that no other job can lock.
+func (i *interceptor) lockHostFile(call *notification) (isEmulated bool, err error) {
+	file, operation := findThreadFile(int(call.threadID), call.arguments[0]), int(int32(call.arguments[1]))&^unix.LOCK_NB
+	if operation != unix.LOCK_SH && operation != unix.LOCK_EX && operation != unix.LOCK_UN || file.readStatus() != nil ||
+		file.status.Mnt_id == i.statPath(WorkingDirectory).Mnt_id || i.isInMemory(file.status) || getDevice(file.status) == i.overlayDevice {
+		return false, nil
+	}
+	duplicate, err := duplicateDescriptor(file)
+	if err != nil {
+		return true, unix.ENOLCK
+	}
+	return true, i.locks.applyOperation(duplicate, operation)
 }
 
 // createMemoryFile answers memfd_create with a nameless file in /tmp, whose usage the kernel counts

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"encoding/binary"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -149,7 +148,7 @@ func (c systemCall) isAllOrError(threadID int) bool {
 	status := statDescriptor(threadID, c.arguments[0])
 	switch fileType := status.Mode & unix.S_IFMT; c.number {
 	case unix.SYS_READ:
-		return fileType == unix.S_IFCHR && unix.Major(status.Rdev) == memoryDeviceMajor
+		return fileType == unix.S_IFCHR && status.Rdev_major == memoryDeviceMajor
 	case unix.SYS_RECVFROM:
 		return c.arguments[3]&receiveModeFlags == unix.MSG_WAITALL && inspectSocket(threadID, c.arguments[0]).kind == unix.SOCK_STREAM
 	default:
@@ -194,9 +193,10 @@ func addToCount(threadID int, address uint64, increment uint32) {
 	_, _ = unix.PtracePokeData(threadID, uintptr(address), data) // fails only if the job has unmapped the count
 }
 
-func statDescriptor(threadID int, descriptor uint64) (status unix.Stat_t) {
-	_ = unix.Stat(getThreadDirectory(threadID)+"/fd/"+strconv.Itoa(int(int32(descriptor))), &status) // A failure leaves zeros.
-	return status
+func statDescriptor(threadID int, descriptor uint64) unix.Statx_t {
+	file := findThreadFile(threadID, descriptor)
+	_ = file.readStatus() // A failure leaves zeros.
+	return file.status
 }
 
 // socketStatus is zero for a descriptor that is no socket.

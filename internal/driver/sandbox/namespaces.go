@@ -29,8 +29,10 @@ type namespaces struct {
 	tree       *processTree
 	// freeDescriptor is the lowest that process 1 does not use.
 	freeDescriptor int
-	calls          chan func()
-	released       chan struct{}
+	// overlayDevice is the result of coverSharedDirectory.
+	overlayDevice uint64
+	calls         chan func()
+	released      chan struct{}
 }
 
 // createNamespaces starts process 1 in the job's root file system. group may be nil.
@@ -96,7 +98,13 @@ func (n *namespaces) enterNamespaces(config setup, group *cgroup.Group, standard
 			return err
 		}
 	}
-	if err := buildRoot(config.Spec, entries); err != nil {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make mounts private: %w", err)
+	}
+	if n.overlayDevice, err = coverSharedDirectory(config.Spec); err != nil {
+		return err
+	}
+	if err := buildRoot(config.Spec, group, entries); err != nil {
 		return err
 	}
 	// The kernel mounts a new /proc only while another is visible.
@@ -150,13 +158,7 @@ func changeOwner(directory string, ownerID int) error {
 }
 
 // buildRoot makes the job's root, without /proc, the current directory.
-func buildRoot(spec Spec, entries map[string]rootEntry) error {
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return fmt.Errorf("make mounts private: %w", err)
-	}
-	if err := coverSharedDirectories(spec); err != nil {
-		return err
-	}
+func buildRoot(spec Spec, group *cgroup.Group, entries map[string]rootEntry) error {
 	// An image or the inputs may have more entries than a process has descriptors, so those are cloned one at a time.
 	shared, err := os.OpenFile(cmp.Or(spec.SharedDirectory, "/"), unix.O_PATH, 0)
 	if err != nil {
@@ -185,7 +187,12 @@ func buildRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := os.Chdir(stagingRoot); err != nil {
 		return err
 	}
-	if err := populateRoot(spec); err != nil {
+	// A mount with a file that is open for writing cannot become read-only, and the process 1 of another
+	// job may just have inherited such a descriptor. So the files are written through a mount that is then covered.
+	if err := errors.Join(writeRootFiles(spec), os.NewSyscallError("mount", unix.Mount(stagingRoot, stagingRoot, "", unix.MS_BIND, "")), os.Chdir(stagingRoot)); err != nil {
+		return err
+	}
+	if err := mountOwnFileSystems(spec, group); err != nil {
 		return err
 	}
 	// A mount precedes those inside it.
@@ -248,7 +255,7 @@ func attachMount(mount *os.File, target string) error {
 	if info.IsDir() {
 		err = os.MkdirAll(target, 0o755)
 	} else if _, statErr := os.Lstat(target); statErr != nil {
-		err = errors.Join(os.MkdirAll(filepath.Dir(target), 0o755), os.WriteFile(target, nil, 0o644))
+		err = errors.Join(os.MkdirAll(filepath.Dir(target), 0o755), os.NewSyscallError("mknod", unix.Mknod(target, unix.S_IFREG|0o644, 0)))
 	}
 	if err != nil {
 		return err

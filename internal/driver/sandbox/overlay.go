@@ -8,22 +8,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// coverSharedDirectories gives the job inodes of its own for the directories that other jobs see too, because a
-// file lock belongs to an inode. An engine keeps its job's locks to itself.
-func coverSharedDirectories(spec Spec) error {
-	if spec.Engine != nil {
-		return nil
+// coverSharedDirectory gives the job inodes of its own for the inputs and images that other jobs see too, because a file
+// lock belongs to an inode. Those never change, unlike the host's system directories. An engine keeps its job's locks to itself.
+// device is that of the overlay, or 0 without one.
+func coverSharedDirectory(spec Spec) (device uint64, err error) {
+	if spec.Engine != nil || spec.SharedDirectory == "" {
+		return 0, nil
 	}
-	for _, directory := range append(listHostPaths(spec), spec.SharedDirectory) {
-		if info, err := os.Lstat(directory); err != nil || !info.IsDir() {
-			continue
-		}
-		// The kernel refuses a lower layer that would uncover what a mount of the host hides.
-		if err := mountOverlay(directory); err != nil && !errors.Is(err, unix.EINVAL) {
-			return fmt.Errorf("mount an overlay on %s: %w", directory, err)
-		}
+	// The kernel refuses a lower layer that would uncover what a mount of the host hides.
+	if err := mountOverlay(spec.SharedDirectory); errors.Is(err, unix.EINVAL) {
+		return 0, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("mount an overlay on %s: %w", spec.SharedDirectory, err)
 	}
-	return nil
+	var status unix.Stat_t
+	err = unix.Stat(spec.SharedDirectory, &status)
+	return status.Dev, os.NewSyscallError("stat", err)
 }
 
 // mountOverlay covers directory with a read-only view of itself. Such an overlay needs two layers, so the second is an empty tmpfs.

@@ -205,15 +205,32 @@ func (f *openFile) getLink() string { return f.directory + "/fd/" + strconv.Itoa
 
 func (f *openFile) hasType(fileType uint16) bool { return f.status.Mode&unix.S_IFMT == fileType }
 
+// listDescriptors takes the directory of a process in /proc. It reads fdinfo, which unlike fd is open to a tracer if the process is not dumpable.
+func listDescriptors(directory string) []int { return listNumbers(directory + "/fdinfo") }
+
+// readStatus sets status. The links of a process that is not dumpable belong to the host's root, so that needs a duplicate.
+func (f *openFile) readStatus() error {
+	const fields = unix.STATX_BASIC_STATS | unix.STATX_MNT_ID
+	if err := unix.Statx(unix.AT_FDCWD, f.getLink(), 0, fields, &f.status); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	duplicate, err := duplicateDescriptor(f)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(duplicate)
+	return unix.Statx(duplicate, "", unix.AT_EMPTY_PATH, fields, &f.status)
+}
+
 // iterateOpenFiles yields one descriptor for each file that the processes have open.
 func iterateOpenFiles(processes []process) iter.Seq[*openFile] {
 	return func(yield func(*openFile) bool) {
 		seen := map[[2]uint64]bool{}
 		for _, p := range processes {
 			directory := p.findLiveDirectory()
-			for _, descriptor := range listNumbers(directory + "/fd") {
+			for _, descriptor := range listDescriptors(directory) {
 				file := openFile{processID: p.id, descriptor: descriptor, directory: directory}
-				if unix.Statx(unix.AT_FDCWD, file.getLink(), 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file.status) != nil {
+				if file.readStatus() != nil {
 					continue
 				}
 				if key := [2]uint64{file.status.Mnt_id, file.status.Ino}; !seen[key] {

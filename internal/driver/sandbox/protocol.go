@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"cmp"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -74,6 +76,8 @@ type Spec struct {
 	ExemptsOverhead bool
 	// MemoryBytes bounds anonymous and shared memory, /tmp, page tables, and the buffers of pipes and sockets.
 	MemoryBytes int64
+	// CoreCount is the CPU limit that the job sees, whatever its share and core limit are. It defaults to all cores.
+	CoreCount int
 	// Cgroup, if set, is a result of [cgroup.Claim]. The sandbox then gets a cgroup below it.
 	Cgroup cgroup.Paths
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.
@@ -88,6 +92,8 @@ type Spec struct {
 	// a caller that has stalled can neither enforce a limit nor stop a fenced job.
 	GetLeaseExpiry func() time.Time `json:"-"`
 }
+
+func (s Spec) getCoreCount() int { return cmp.Or(s.CoreCount, runtime.NumCPU()) }
 
 // getThreadLimit allows for an engine, which has a process and a few threads for each process of the job.
 func (s Spec) getThreadLimit() int64 {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 )
 
@@ -20,6 +21,12 @@ import (
 
 var (
 	devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
+	// configurationPatterns match the parts of /etc that programs in /usr need, and that hold no credentials.
+	configurationPatterns = []string{
+		"/etc/alternatives", "/etc/ld.so.cache", "/etc/os-release", "/etc/protocols", "/etc/services", "/etc/mime.types", "/etc/fonts",
+		"/etc/ssl/certs", "/etc/ssl/openssl.cnf", "/etc/pki/ca-trust", "/etc/pki/java", "/etc/crypto-policies",
+		"/etc/java*", "/etc/openmpi", "/etc/R",
+	}
 	// reservedPaths never come from Spec.RootDirectory.
 	reservedPaths = []string{"/proc", "/sys", "/dev", "/tmp", "/umbra", "/etc", "/etc/passwd", "/etc/group", "/etc/hosts", "/etc/resolv.conf"}
 	loaderPattern = regexp.MustCompile(`(?m)/\S*/ld-[^/\s]*\.so[.\d]*`)
@@ -29,7 +36,14 @@ var (
 func listHostPaths(spec Spec) []string {
 	paths := slices.Clone(devicePaths)
 	if spec.RootDirectory == "" {
-		paths = append(paths, "/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache", "/etc/ssl/certs")
+		paths = append(paths, "/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
+		for _, pattern := range configurationPatterns {
+			matches, _ := filepath.Glob(pattern) // fails only for a malformed pattern
+			paths = append(paths, matches...)
+		}
+	}
+	if spec.Engine == nil {
+		paths = append(paths, gvisor.CPUDirectory, "/dev/tty") // A job starts without a controlling terminal.
 	}
 	if spec.AllowNetwork {
 		paths = append(paths, "/etc/resolv.conf")
@@ -110,27 +124,44 @@ func addRootChildren(entries map[string]rootEntry, root, directory string) error
 	return err
 }
 
-// populateRoot creates, in the current directory, what is not from the host.
-func populateRoot(spec Spec) error {
-	temporaryBytes := spec.MemoryBytes
+// writeRootFiles creates, in the current directory, the files that are not from the host.
+func writeRootFiles(spec Spec) error {
+	writeSystemFiles := writeCgroupFiles
 	if spec.Engine != nil {
-		temporaryBytes = engineDirectoryBytes
+		writeSystemFiles = writeTopologyFiles
 	}
 	return errors.Join(
+		writeSystemFiles(spec),
 		os.Mkdir("dev", 0o755),
 		os.Mkdir("umbra", 0o755),
 		createLauncher(spec),
 		os.Mkdir("proc", 0o755),
-		mountScratchDirectories(temporaryBytes),
 		os.Symlink("/proc/self/fd", "dev/fd"),
 		os.Symlink("/proc/self/fd/0", "dev/stdin"),
 		os.Symlink("/proc/self/fd/1", "dev/stdout"),
 		os.Symlink("/proc/self/fd/2", "dev/stderr"),
 		os.MkdirAll("etc", 0o755),
-		os.WriteFile("etc/passwd", fmt.Appendf(nil, "job:x:%d:%d::%s:/bin/sh\n", jobID, jobID, WorkingDirectory), 0o644),
-		os.WriteFile("etc/group", fmt.Appendf(nil, "job:x:%d:\n", jobID), 0o644),
-		os.WriteFile("etc/hosts", []byte("127.0.0.1 localhost umbra\n"), 0o644),
+		writeText("etc/passwd", fmt.Sprintf("job:x:%d:%d::%s:/bin/sh\n", jobID, jobID, WorkingDirectory)),
+		writeText("etc/group", fmt.Sprintf("job:x:%d:\n", jobID)),
+		writeText("etc/hosts", "127.0.0.1 localhost umbra\n"),
 	)
+}
+
+// mountOwnFileSystems mounts, below the current directory, what is not from the host. group may be nil.
+func mountOwnFileSystems(spec Spec, group *cgroup.Group) error {
+	if spec.Engine != nil {
+		return mountScratchDirectories(engineDirectoryBytes)
+	}
+	// A job that fills /tmp is over its memory limit before a write fails.
+	return errors.Join(mountScratchDirectories(spec.computeKernelMemoryLimit(false)), mountCgroups(group), mountTerminals())
+}
+
+// mountTerminals gives the job pseudo-terminals of its own, below the current directory.
+func mountTerminals() error {
+	// By default, all containers of a host share 3,072.
+	const options = "newinstance,ptmxmode=0666,mode=0620,max=48"
+	return errors.Join(os.Mkdir("dev/pts", 0o755), os.Symlink("pts/ptmx", "dev/ptmx"),
+		os.NewSyscallError("mount devpts", unix.Mount("devpts", "dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, options)))
 }
 
 // mountScratchDirectories mounts /tmp and /dev/shm below the current directory. They are

@@ -30,8 +30,8 @@ var preallocationRequests = []uint32{0x40305828, 0x4030582a, 0x40305839, 0x401c5
 
 // filter describes the system calls that a job may make.
 type filter struct {
-	architecture uint32
-	storageBytes int64
+	architecture              uint32
+	storageBytes, memoryBytes int64
 	// hasListener is set if an interceptor answers calls.
 	hasListener bool
 	// hasCgroup is set if the kernel counts the job's memory, and gives its sessions one CPU weight.
@@ -61,7 +61,7 @@ func newFilter(config setup) (filter, error) {
 		return filter{}, fmt.Errorf("no system call filter for GOARCH=%s", runtime.GOARCH)
 	}
 	return filter{
-		architecture: architecture, storageBytes: config.StorageBytes,
+		architecture: architecture, storageBytes: config.StorageBytes, memoryBytes: config.MemoryBytes,
 		hasListener: config.Engine == nil && canListen(), hasCgroup: config.Cgroup != nil, hasEngine: config.Engine != nil,
 	}, nil
 }
@@ -114,13 +114,19 @@ func matchAny(values []uint32, body ...block) (program block) {
 	return program
 }
 
+// interceptOr passes a call to the interceptor, or runs fallback if there is none.
+func (f filter) interceptOr(fallback block) block {
+	if f.hasListener {
+		return returnVerdict(unix.SECCOMP_RET_USER_NOTIF)
+	}
+	return fallback
+}
+
 func (f filter) buildProgram() block {
-	allow, intercept := returnVerdict(unix.SECCOMP_RET_ALLOW), returnVerdict(unix.SECCOMP_RET_USER_NOTIF)
-	schedulingVerdict, memoryFileVerdict := intercept, intercept
+	allow := returnVerdict(unix.SECCOMP_RET_ALLOW)
+	schedulingVerdict, memoryFileVerdict := f.interceptOr(allow), f.interceptOr(returnErrno(unix.ENOSYS))
 	if f.hasCgroup {
 		schedulingVerdict, memoryFileVerdict = allow, allow
-	} else if !f.hasListener {
-		schedulingVerdict, memoryFileVerdict = allow, returnErrno(unix.ENOSYS)
 	}
 	if f.hasEngine {
 		return slices.Concat(loadWord(architectureOffset), branchIf(bpf.JumpNotEqual, f.architecture, allow),
@@ -141,6 +147,7 @@ func (f filter) buildProgram() block {
 		matchAny([]uint32{unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT, fileSetattrNumber}, returnErrno(unix.EOPNOTSUPP)),
 		matchAny([]uint32{unix.SYS_SETSID, unix.SYS_SCHED_SETAFFINITY}, schedulingVerdict),
 		branchIf(bpf.JumpEqual, unix.SYS_MEMFD_CREATE, memoryFileVerdict),
+		branchIf(bpf.JumpEqual, unix.SYS_FLOCK, f.interceptOr(allow)),
 		// A job that is the agent's user could otherwise lower the supervisor's limits.
 		branchIf(bpf.JumpEqual, unix.SYS_PRLIMIT64, loadArgument(0), branchIf(bpf.JumpEqual, 0, allow), returnErrno(unix.EPERM)),
 		// Some families, such as AF_VSOCK, ignore the network namespace. Name resolution lists addresses through netlink.
@@ -162,8 +169,13 @@ func (f filter) buildFallocateRule() block {
 		loadArgument(modeIndex), branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_PUNCH_HOLE, allow),
 		branchIf(bpf.JumpEqual, unix.FALLOC_FL_KEEP_SIZE, returnErrno(0)), // It changes neither content nor size.
 		branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_KEEP_SIZE, returnErrno(unix.EOPNOTSUPP)),
-		loadWord(argumentsOffset+8*lengthIndex+4),
-		branchIf(bpf.JumpGreaterThan, uint32(f.storageBytes>>32), refuse), branchIf(bpf.JumpLessThan, uint32(f.storageBytes>>32), allow),
-		loadArgument(lengthIndex), branchIf(bpf.JumpGreaterThan, uint32(f.storageBytes), refuse),
+		branchIfAbove(lengthIndex, max(f.storageBytes, f.memoryBytes), refuse),
+		branchIfAbove(lengthIndex, f.storageBytes, f.interceptOr(refuse)), // The file may be in memory.
 		allow)
+}
+
+// branchIfAbove runs body, which must return, if the 64 bits of an argument exceed value.
+func branchIfAbove(index uint32, value int64, body block) block {
+	return slices.Concat(loadWord(argumentsOffset+8*index+4), branchIf(bpf.JumpGreaterThan, uint32(value>>32), body),
+		branchIf(bpf.JumpEqual, uint32(value>>32), loadArgument(index), branchIf(bpf.JumpGreaterThan, uint32(value), body)))
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,7 +64,11 @@ type storageMeter struct {
 }
 
 // diskCounters are two upper bounds of a job's growth: other jobs change the first, and rewriting raises the second.
-type diskCounters struct{ freeBytes, writtenBytes int64 }
+type diskCounters struct {
+	freeBytes, writtenBytes int64
+	// hasHiddenWrites is set if writtenBytes omits a process that is not dumpable.
+	hasHiddenWrites bool
+}
 
 func (m *storageMeter) getDirectory() string { return getRootPath(m.tree.initID) + WorkingDirectory }
 
@@ -71,13 +76,20 @@ func (m *storageMeter) readDiskCounters() diskCounters {
 	counters := diskCounters{freeBytes: m.measureFreeSpace()}
 	// The count of process 1 includes the processes that it has reaped.
 	for _, p := range append(m.tree.listProcesses(), process{id: m.tree.initID}) {
-		counters.writtenBytes += sumFields(getProcDirectory(p.id)+"/io", "write_bytes")
+		path := getProcDirectory(p.id) + "/io"
+		text := readText(path)
+		counters.writtenBytes += sumTextFields(text, "write_bytes")
+		// A process that has released its memory is not dumpable either.
+		counters.hasHiddenWrites = counters.hasHiddenWrites || text == "" && readText(getProcDirectory(p.id)+"/maps") != "" && errors.Is(unix.Access(path, unix.R_OK), unix.EACCES)
 	}
 	return counters
 }
 
 // computeGrowth bounds what the job has added between the readings of earlier and c.
 func (c diskCounters) computeGrowth(earlier diskCounters) int64 {
+	if c.hasHiddenWrites {
+		return earlier.freeBytes - c.freeBytes
+	}
 	return min(earlier.freeBytes-c.freeBytes, c.writtenBytes-earlier.writtenBytes)
 }
 

@@ -3609,6 +3609,8 @@ type Agent struct {
 	MemoryBytes  int64  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Why the agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,6,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
+	// As umbra.v1.Cell.limiter.
+	Limiter string `protobuf:"bytes,320,opt,name=limiter,proto3" json:"limiter,omitempty"`
 	// Set by a SensorReport. The cell runs no job and receives no copy, but serves those that it has.
 	SensorLost bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
 	// Nil if the agent runs no job in process mode. engine_unavailable then says why.
@@ -3686,6 +3688,13 @@ func (x *Agent) GetMemoryBytes() int64 {
 func (x *Agent) GetExecUnavailable() string {
 	if x != nil {
 		return x.ExecUnavailable
+	}
+	return ""
+}
+
+func (x *Agent) GetLimiter() string {
+	if x != nil {
+		return x.Limiter
 	}
 	return ""
 }
@@ -4891,14 +4900,15 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xdc\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xf7\x02\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x04R\x06bootId\x12#\n" +
 	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytes\x12!\n" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
-	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
+	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x19\n" +
+	"\alimiter\x18\xc0\x02 \x01(\tR\alimiter\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
 	"sensorLost\x12,\n" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +

@@ -47,6 +47,7 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		QuarantineReason:     cell.Quarantine.GetReason(),
 		DuplicateAgent:       describeDuplicate(cell.DuplicateAgent),
 		ExecUnavailable:      cell.Agent.GetExecUnavailable(),
+		Limiter:              cell.Agent.GetLimiter(),
 		ProcessEngine:        describeEngine(cell.Agent.GetEngine()),
 		ProcessUnavailable:   cell.Agent.GetEngineUnavailable(),
 		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
