@@ -30,17 +30,19 @@ const unwatchedSequence = math.MaxUint64
 // its versions stay in order. The cursor holds one sequence a shard; a shard
 // that it lacks was added later, and is read from its start. Within a large
 // commit, the sequences are followed by one task offset a shard and by one byte.
+// Any watchPositions come last.
 type watcher struct {
 	*taskService
 	request *umbrav1.WatchTasksRequest
 	filter  *storepb.TaskFilter
 	stream  grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]
 
-	// mutex orders the responses, and guards sequences and taskOffsets.
+	// mutex orders the responses, and guards the fields below.
 	mutex     sync.Mutex
 	sequences []uint64
 	// taskOffsets holds the WatchRequest.TaskOffset of each shard.
 	taskOffsets []uint64
+	positions   watchPositions
 }
 
 func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
@@ -119,12 +121,14 @@ func (w *watcher) startAtPresent(ctx context.Context, shards []uint32) error {
 }
 
 func (w *watcher) parseCursor() error {
-	data, err := base64.RawURLEncoding.DecodeString(w.request.Cursor)
+	encoded, positions, isValid := splitCursor(w.request.Cursor)
+	w.positions = positions
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	var offsets []byte
 	if len(data)%16 == 1 {
 		data, offsets = data[:len(data)/2], data[len(data)/2:]
 	}
-	if err != nil || len(data)%8 != 0 || len(data) == 0 || len(data)/8 > directory.MaxShards {
+	if !isValid || err != nil || len(data)%8 != 0 || len(data) == 0 || len(data)/8 > directory.MaxShards {
 		return status.Error(codes.InvalidArgument, "cursor is not the cursor of an earlier response")
 	}
 	if len(data)/8 > len(w.sequences) {
@@ -172,7 +176,7 @@ func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
 		return errResumeWatch
 	}
 	w.sequences[shard], w.taskOffsets[shard] = result.Sequence, uint64(result.TaskOffset)
-	response := w.newResponse(commits)
+	response := w.newResponse(w.positions.omitProcessed(shard, commits, result.Sequence))
 	for other, sequence := range w.sequences {
 		if uint32(other) != shard && sequence != unwatchedSequence && !w.submissions.IsAvailable(uint32(other)) {
 			response.UnavailableShards = append(response.UnavailableShards, uint32(other))
@@ -192,7 +196,7 @@ func (w *watcher) newResponse(commits []*umbrav1.Commit) *umbrav1.WatchTasksResp
 		}
 		cursor = append(cursor, 0)
 	}
-	return &umbrav1.WatchTasksResponse{Commits: commits, Cursor: base64.RawURLEncoding.EncodeToString(cursor), Sequences: slices.Clone(w.sequences)}
+	return &umbrav1.WatchTasksResponse{Commits: commits, Cursor: base64.RawURLEncoding.EncodeToString(cursor) + w.positions.formatSuffix(), Sequences: slices.Clone(w.sequences)}
 }
 
 // convertCommits depends only on the transactions and the caller, so every server sends the same commits.

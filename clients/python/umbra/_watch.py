@@ -22,12 +22,9 @@ class Watch:
     """
 
     def __init__(self, transport: Transport, task_filter: Message, cursor: str, deadline: float = math.inf) -> None:
-        self._server_cursor, *suffixes = cursor.split(".")
+        self._server_cursor = cursor
         # A server's cursor covers whole responses. This holds each shard's last returned change beyond it.
         self._positions: dict[int, Position] = {}
-        for suffix in suffixes:
-            shard, sequence, index = map(int, suffix.split("-"))
-            self._positions[shard] = (sequence, index)
         self._response: Message = {}
         self._pending: deque[tuple[int, Position, Task]] = deque()
         self._responses: Generator[Message, None, None] = transport.stream(
@@ -41,7 +38,7 @@ class Watch:
 
     @property
     def cursor(self) -> str:
-        """Where a later Client.watch with the same filter resumes: after the last change that this one has returned."""
+        """Where a later watch of any client, with the same filter, resumes: after the last returned change."""
         suffixes = (f".{shard}-{sequence}-{index}" for shard, (sequence, index) in self._positions.items())
         return self._server_cursor + "".join(suffixes)
 
@@ -53,22 +50,14 @@ class Watch:
         for commit in response.get("commits", []):
             shard, sequence = commit.get("shard", 0), int(commit["sequence"])
             for index, task in enumerate(commit.get("tasks", [])):
-                if (sequence, index) > self._positions.get(shard, (0, 0)):
-                    self._pending.append((shard, (sequence, index), Task.from_message(task)))
+                self._pending.append((shard, (sequence, index), Task.from_message(task)))
         self._advance_cursor()
         return True
 
     def _advance_cursor(self) -> None:
         if not self._pending:
-            self._server_cursor, sequences = self._response["cursor"], self._response["sequences"]
-            covered_sequences = [int(sequence) for sequence in sequences]
-            # The cursor also covers the received part of a large commit, whose next part counts from index 0.
-            for commit in self._response.get("commits", []):
-                shard = commit.get("shard", 0)
-                covered_sequences[shard] = max(covered_sequences[shard], int(commit["sequence"]))
-            self._positions = {
-                shard: position for shard, position in self._positions.items() if position[0] > covered_sequences[shard]
-            }
+            self._server_cursor = self._response["cursor"]
+            self._positions.clear()
 
     def _take_change(self) -> Task:
         shard, position, task = self._pending.popleft()
