@@ -47,7 +47,11 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 	normalized := proto.CloneOf(spec)
 	for _, input := range normalized.GetInputs() {
-		input.Digest = ""
+		// These describe the content that had the input's name, which may have been replaced since.
+		input.Digest, input.SizeBytes, input.TaskId = "", 0, 0
+		if input.Form == ledgerpb.InputForm_INPUT_FORM_DIRECTORY {
+			input.Form = ledgerpb.InputForm_INPUT_FORM_AS_STORED
+		}
 	}
 	if spec.GetExec() != nil {
 		normalized.CheckpointMode = cmp.Or(GetCheckpointMode(spec), umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
@@ -86,10 +90,5 @@ func undoRevisions(stored, submitted *ledgerpb.Spec, ignoresOverrun bool) {
 	stored.Original, stored.Revision, stored.UnpackedBytes, stored.CoveredUnpackedBytes = nil, 0, 0, 0
 	if stored.Pipeline != nil {
 		stored.Pipeline.BlockerIds = nil
-	}
-	for _, input := range stored.Inputs {
-		if input.Task != "" {
-			input.TaskId, input.SizeBytes = 0, 0
-		}
 	}
 }

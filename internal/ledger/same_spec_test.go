@@ -53,3 +53,17 @@ func TestRetryRepeatsASpecOfTheFirstReleaseAfterAnUpdateOfItsTimeLimit(t *testin
 		t.Errorf("%v does not repeat %v", submitted, stored)
 	}
 }
+
+func TestRetryMatchesByTheNameOfAnInputAndNotByItsContent(t *testing.T) {
+	stored := &ledgerpb.Spec{Inputs: []*ledgerpb.Input{{Artifact: "data", SizeBytes: 2, Digest: "first"}}}
+	for input, expected := range map[*ledgerpb.Input]bool{
+		{Artifact: "data"}: true,
+		{Artifact: "data", SizeBytes: 4, Digest: "second", Form: ledgerpb.InputForm_INPUT_FORM_DIRECTORY}: true,
+		{Artifact: "data", SizeBytes: 2, Digest: "first", Form: ledgerpb.InputForm_INPUT_FORM_IMAGE}:      false,
+		{Artifact: "other", SizeBytes: 2, Digest: "first"}:                                                false,
+	} {
+		if actual := ledger.IsSameSpec(stored, &ledgerpb.Spec{Inputs: []*ledgerpb.Input{input}, UnpackedBytes: input.SizeBytes}); actual != expected {
+			t.Errorf("IsSameSpec with the input %v = %t, expected %t", input, actual, expected)
+		}
+	}
+}
