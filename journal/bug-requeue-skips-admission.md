@@ -8,4 +8,6 @@
 
 **Fix.** A reopened task counts as not started, and is checked for approval. It thereby also loses its precedence over waiting tasks.
 
+**Second fix.** A task that had been approved kept that approval, and so could run any number of times on one. A requeue now clears it.
+
 **Test.** `TestRequeuedTaskIsAdmittedLikeANewOne`.

@@ -191,6 +191,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 		predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	}
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
+	task.Approved, task.Verdict = false, nil
 	task.RequeuedAt = now
 	if refusal := cmp.Or(p.checkLiveTasks(owner), p.amendSpec(now, task, command)); refusal != nil {
 		return refusal

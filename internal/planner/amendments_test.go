@@ -110,6 +110,11 @@ func TestRequeuedTaskIsAdmittedLikeANewOne(t *testing.T) {
 		s.expectDecision("failed", umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, "APPROVAL_REQUIRED")
 		s.execute(newApproveCommand("failed", true))
 		s.expectStatus("failed", pb.Status_STATUS_STARTED)
+
+		s.execute(newExitCommand(s.tasks["failed"], &pb.ExitReport{ExitCode: 1}))
+		requeue(s)
+		s.expectDecision("failed", umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, "APPROVAL_REQUIRED")
+		expectEqual(t, "verdict", s.tasks["failed"].Verdict, nil)
 	})
 	t.Run("a standard task has the window", func(t *testing.T) {
 		s := startShard(t)

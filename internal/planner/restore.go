@@ -197,6 +197,9 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	replication.RaiseTaskCounters(finished.FinishedAt, now, predecessor)
 	predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
+	if !repetition.hasRun {
+		task.Approved, task.Verdict = false, nil
+	}
 	ledger.SetAmendment(task, p.findLostExtension(task))
 	if task.Spec.Pipeline != nil {
 		slices.Sort(blockerIDs)
