@@ -12,7 +12,10 @@
 
 **Second fix.** An earlier release recorded a join only in the audit log, so the steps read that too. Each check therefore reads the whole log of shard 0.
 
-**What remains.** `rotation-omits-unstarted-agent`, whose rest was not reached. No server has a record of credentials that were issued offline, as those of `umbra dev` are.
-An audited join does not count for a name that was ever revoked, because a join with a token from before the revocation is audited although it is refused.
+**Third fix.** No server had a record of credentials that were issued with the cluster, as those of `umbra dev` are. The first directory now lists those nodes.
+Waiting for every cell with telemetry was rejected: a cell may never get an agent.
+
+An audited join did not count for a name that was ever revoked, because a join with a token from before the revocation is audited although it is refused.
+It now counts if it follows the last revocation in the log. A needless wait names the node and ends with one more revocation, whereas a lockout needs a visit to the node.
 
 **Test.** `TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted` and `TestAuthorityRotationWaitsForAnAgentThatJoinedAnEarlierRelease`. The absent agent of `TestAuthorityRotationWaitsForEveryNode` relied on the bug, and now gets its credentials offline.

@@ -67,15 +67,15 @@ func writeCluster(o options) error {
 			cells[index%o.agentCount] = append(cells[index%o.agentCount], fmt.Sprintf("%s-c%d", o.Platforms[index], cellIndex))
 		}
 	}
+	o.Nodes = []pki.Identity{{Role: pki.RoleHardware, Name: "simulator"}}
+	for index := range cells {
+		o.Nodes = append(o.Nodes, pki.Identity{Role: pki.RoleAgent, Name: fmt.Sprintf("agent-%d", index), Cells: cells[index]})
+	}
 	cluster, err := provision.InitializeCluster(o.Options)
 	if err != nil {
 		return err
 	}
-	identities := []pki.Identity{{Role: pki.RoleHardware, Name: "simulator"}}
-	for index := range cells {
-		identities = append(identities, pki.Identity{Role: pki.RoleAgent, Name: fmt.Sprintf("agent-%d", index), Cells: cells[index]})
-	}
-	for _, identity := range identities {
+	for _, identity := range o.Nodes {
 		var hosts []string
 		if identity.Role == pki.RoleHardware {
 			hosts = append(hosts, simulatorHost)

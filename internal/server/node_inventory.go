@@ -51,6 +51,9 @@ func (s *directoryCache) collectNodes(ctx context.Context, current directory.Dir
 		return nil, err
 	}
 	nodes := &nodeInventory{map[string]bool{}, map[string]int64{}, map[string]uint64{}, map[string]uint64{}}
+	for _, name := range current.ProvisionedNodes {
+		nodes.enrolledRevisions[name], nodes.hardwareValidUntil[name] = 0, 0
+	}
 	for _, enrollment := range enrollments {
 		name := strings.TrimPrefix(enrollment.Key, enrollmentKeyPrefix)
 		nodes.enrolledRevisions[name], nodes.hardwareValidUntil[name] = parseRevisionMarker(enrollment), 0
@@ -76,18 +79,23 @@ func (n *nodeInventory) isRevoked(current directory.Directory, name string) bool
 	return n.enrolledRevisions[name] < current.RevokedNodes[name]
 }
 
-// listJoinedAgents returns the pki.Identity.String of each agent that has joined and is not revoked, whether or not it has started.
+// listJoinedAgents returns the pki.Identity.String of each agent that has credentials and is not revoked, whether or not it has started.
 func (n *nodeInventory) listJoinedAgents(current directory.Directory) []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(n.enrolledRevisions)), func(name string) bool {
 		return !strings.HasPrefix(name, string(pki.RoleAgent)+"/") || n.isRevoked(current, name)
 	})
 }
 
-// addAuditedJoins adds the nodes whose join an earlier release has recorded only in the audit log. Any revocation counts as later than such a join.
+// addAuditedJoins adds the nodes whose join an earlier release has recorded only in the audit log. That
+// also has a refused join with a token from before a revocation, so such a node must be revoked once more.
 func (n *nodeInventory) addAuditedJoins(page *shardpb.QueryResult) {
+	const afterEveryRevocation = math.MaxUint64
 	for _, entry := range page.Audit {
-		if _, isEnrolled := n.enrolledRevisions[entry.Record.GetTarget()]; !isEnrolled && entry.Record.GetAction() == "Join" {
-			n.enrolledRevisions[entry.Record.Target] = 0
+		switch name, action := entry.Record.GetTarget(), entry.Record.GetAction(); {
+		case action == "Join" && n.enrolledRevisions[name] == 0:
+			n.enrolledRevisions[name] = afterEveryRevocation
+		case action == "RevokeNode" && n.enrolledRevisions[name] == afterEveryRevocation:
+			n.enrolledRevisions[name] = 0
 		}
 	}
 }

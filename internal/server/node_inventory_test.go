@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -77,6 +76,8 @@ func TestAuthorityRotationWaitsForAJoinedAgentThatHasNotStarted(t *testing.T) {
 func TestAuthorityRotationWaitsForAnAgentThatJoinedAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	// The name had been revoked before that join.
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "earlier", Force: true}))
 	audit := &ledgerpb.AuditRecord{Action: "Join", Target: "agent/earlier"}
 	require.NoError(t, c.nodes["s0"].server.shards.UpdateSetting(ctx, 0, audit, ledger.JoinKeyPrefix+"token", func([]byte) ([]byte, error) { return []byte("public key"), nil }))
 	require.Value(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_TRUST}))
@@ -92,21 +93,18 @@ func TestAuthorityRotationWaitsForAnAgentThatJoinedAnEarlierRelease(t *testing.T
 
 func TestAuthorityRotationWaitsForAnAgentWithOfflineCredentials(t *testing.T) {
 	t.Parallel()
-	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
-	require.Value(c.secrets.IssueCredentials(t.TempDir(), pki.Identity{Role: pki.RoleAgent, Name: "p0-c0", Cells: []string{"p0-c0"}}))
-	c.publishCells("p0")
-	// The refusal lists this node, and each other one for which the step waits.
-	c.publishAsHardware("publisher")
+	agent := pki.Identity{Role: pki.RoleAgent, Name: "p0-c0", Cells: []string{"p0-c0"}}
+	c, ctx := startTestCluster(t, 1, provision.Options{Nodes: []pki.Identity{agent}}), t.Context()
+	credentials := require.Value(c.secrets.IssueCredentials(t.TempDir(), agent))
 	require.Value(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_TRUST}))
-
-	_, err := c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_SIGN})
-
-	requireError(t, codes.FailedPrecondition, "hardware/publisher", err)
-	var violation error
-	if !strings.Contains(err.Error(), "p0-c0") {
-		violation = errors.New("the step does not wait for the agent of p0-c0")
+	runSignStep := func() error {
+		return getError(c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: umbrav1.RotationStep_ROTATION_STEP_SIGN}))
 	}
-	require.ExpectedFailure(t, "rotation-omits-unstarted-agent", violation)
+
+	requireError(t, codes.FailedPrecondition, "agent/p0-c0", runSignStep())
+
+	require.NoError(t, enroll.Renew(ctx, credentials, (&net.Dialer{}).DialContext))
+	require.WaitUntil(t, "the step passes", func() bool { return runSignStep() == nil })
 }
 
 func TestLastServerThatANodeKnowsIsNotRemoved(t *testing.T) {

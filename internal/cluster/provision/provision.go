@@ -37,6 +37,8 @@ type Options struct {
 	ReplicaCount int
 	// Platforms are spread over the shards. Any other platform gets a shard at its first contact.
 	Platforms []string
+	// Nodes will get credentials from Cluster.IssueCredentials. A rotation of the authority waits for them.
+	Nodes []pki.Identity
 	// CertificateLifetime defaults to pki.DefaultCertificateLifetime.
 	CertificateLifetime time.Duration
 }
@@ -69,6 +71,9 @@ func InitializeCluster(options Options) (*Cluster, error) {
 		if err := errors.Join(durable.RequireEmpty(server.CredentialsDirectory), durable.RequireEmpty(server.DataDirectory)); err != nil {
 			return nil, err
 		}
+	}
+	for _, node := range options.Nodes {
+		initial.ProvisionedNodes = append(initial.ProvisionedNodes, node.String())
 	}
 	cluster := &Cluster{initial}
 	for _, server := range options.Servers {

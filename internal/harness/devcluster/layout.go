@@ -146,6 +146,10 @@ func (l *layout) provision() error {
 	for index := range l.Shape.Fleet.Platforms {
 		options.Platforms = append(options.Platforms, scenario.FormatPlatformName(index))
 	}
+	options.Nodes = []pki.Identity{{Role: pki.RoleHardware, Name: simulatorName}}
+	for _, cells := range l.Shape.groupCells() {
+		options.Nodes = append(options.Nodes, pki.Identity{Role: pki.RoleAgent, Name: cells[0], Cells: cells})
+	}
 	issuer, err := provision.InitializeCluster(options)
 	if err != nil {
 		return err
@@ -158,9 +162,9 @@ func (l *layout) provision() error {
 			return err
 		})
 	}
-	issue(pki.Identity{Role: pki.RoleHardware, Name: simulatorName}, loopbackHost, "localhost")
-	for _, cells := range l.Shape.groupCells() {
-		issue(pki.Identity{Role: pki.RoleAgent, Name: cells[0], Cells: cells})
+	issue(options.Nodes[0], loopbackHost, "localhost")
+	for _, agent := range options.Nodes[1:] {
+		issue(agent)
 	}
 	if err := group.Wait(); err != nil {
 		return err

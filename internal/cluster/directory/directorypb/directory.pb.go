@@ -64,9 +64,11 @@ type Directory struct {
 	// From the first rotation on, the public key of generation 0, which identifies the cluster.
 	FirstTokenKey []byte `protobuf:"bytes,32,opt,name=first_token_key,json=firstTokenKey,proto3" json:"first_token_key,omitempty"`
 	// From format_version 2 on, the keys that encrypt tenants' data in the ledger. The last one encrypts new data.
-	SealingKeys   [][]byte `protobuf:"bytes,33,rep,name=sealing_keys,json=sealingKeys,proto3" json:"sealing_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SealingKeys [][]byte `protobuf:"bytes,33,rep,name=sealing_keys,json=sealingKeys,proto3" json:"sealing_keys,omitempty"`
+	// As "role/name", the agents and hardware nodes that got their credentials with the cluster, and so never join.
+	ProvisionedNodes []string `protobuf:"bytes,240,rep,name=provisioned_nodes,json=provisionedNodes,proto3" json:"provisioned_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -239,6 +241,13 @@ func (x *Directory) GetSealingKeys() [][]byte {
 	return nil
 }
 
+func (x *Directory) GetProvisionedNodes() []string {
+	if x != nil {
+		return x.ProvisionedNodes
+	}
+	return nil
+}
+
 type Server struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -404,7 +413,7 @@ var File_cluster_directory_directorypb_directory_proto protoreflect.FileDescript
 
 const file_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"-cluster/directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xa5\t\n" +
+	"-cluster/directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xd3\t\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -426,7 +435,8 @@ const file_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x14token_key_generation\x18\x1e \x01(\rR\x12tokenKeyGeneration\x12,\n" +
 	"\x12retiring_token_key\x18\x1f \x01(\fR\x10retiringTokenKey\x12&\n" +
 	"\x0ffirst_token_key\x18  \x01(\fR\rfirstTokenKey\x12!\n" +
-	"\fsealing_keys\x18! \x03(\fR\vsealingKeys\x1a<\n" +
+	"\fsealing_keys\x18! \x03(\fR\vsealingKeys\x12,\n" +
+	"\x11provisioned_nodes\x18\xf0\x01 \x03(\tR\x10provisionedNodes\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
