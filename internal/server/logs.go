@@ -288,13 +288,22 @@ func (r *logRelay) relaySaved(ctx context.Context, task *ledgerpb.Task, object *
 	return err
 }
 
-// listUnsavedLogs adds the entry that 0.1.0 only implied, for a task that it cancelled or ended.
+// hasImpliedLogs reports whether the object names no epoch of unsaved logs, as release 0.1.0 never did.
+func hasImpliedLogs(object *storedObject) bool {
+	return !slices.ContainsFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch != 0 })
+}
+
+// listUnsavedLogs returns the object's entries that have an epoch, or else the one that release 0.1.0 implied for a task that it cancelled or ended.
 func listUnsavedLogs(task *ledgerpb.Task, object *storedObject) []*ledgerpb.UnsavedLogs {
-	cell := object.cells[task.Cell]
-	if len(object.UnsavedLogs) == 0 && ledger.IsFinished(task) && task.ExitCode == nil && cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED {
-		return []*ledgerpb.UnsavedLogs{{Epoch: task.Epoch, Cell: task.Cell, Incarnation: cell.Incarnation}}
+	if hasImpliedLogs(object) && ledger.IsFinished(task) && task.ExitCode == nil {
+		if index := slices.IndexFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Cell == task.Cell }); index >= 0 {
+			return []*ledgerpb.UnsavedLogs{{Epoch: task.Epoch, Cell: task.Cell, Incarnation: object.UnsavedLogs[index].Incarnation}}
+		}
+		if replica := ledger.FindReplica(object.Object, task.Cell); replica != nil {
+			return []*ledgerpb.UnsavedLogs{{Epoch: task.Epoch, Cell: task.Cell, Incarnation: replica.Incarnation}}
+		}
 	}
-	return object.UnsavedLogs
+	return slices.DeleteFunc(slices.Clone(object.UnsavedLogs), func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == 0 })
 }
 
 // relayFromCell sends the logs that one cell keeps. loss says what is wrong with the
@@ -317,7 +326,7 @@ func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs
 	switch {
 	case !errors.Is(err, checkpoint.ErrNotFound):
 		return false, "does not serve them: " + err.Error()
-	case len(object.UnsavedLogs) == 0:
+	case hasImpliedLogs(object):
 		return false, ""
 	default:
 		return false, missingLogsLoss

@@ -104,7 +104,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
 		if !m.hasNoCopy(existing) {
-			return &ledgerpb.Result{Object: existing}
+			return m.renewArtifact(now, existing)
 		}
 	}
 	used := m.artifactUsage[command.Tenant]
@@ -136,6 +136,20 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		// A task without the digest of its input takes a later creation for other content.
 		object.CreatedAt = existing.CreatedAt
 	}
+	return m.commitObject(now, object)
+}
+
+// renewArtifact restarts the retention of an artifact whose content is uploaded again. It never shortens one that a call has confirmed.
+func (m *Manager) renewArtifact(now int64, old *ledgerpb.Object) *ledgerpb.Result {
+	expiresAt := now + uploadRetention
+	if old.Content != nil {
+		expiresAt = now + m.getObjectRetention()
+	}
+	if expiresAt <= old.ExpiresAt {
+		return &ledgerpb.Result{Object: old}
+	}
+	object := proto.CloneOf(old)
+	object.ExpiresAt = expiresAt
 	return m.commitObject(now, object)
 }
 

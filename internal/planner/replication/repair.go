@@ -206,6 +206,7 @@ func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
 func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
 	ownCell := getOwnCell(task)
 	m.keepFormerHolders(now, object, task)
+	nameImpliedLogs(object)
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
 		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
