@@ -10,18 +10,22 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
 	exitRecordName          = "exit.json"
 	exitRecordFormatVersion = 1
+	// lateExitTimeout bounds the wait of a shutdown for the sandbox of one program.
+	lateExitTimeout = 30 * time.Second
 )
 
 // exitRecord lets the next agent process store the result of a program that has exited. Neither
@@ -66,12 +70,32 @@ func (w *workspace) recordExit(ctx context.Context, operation *core.Operation) (
 
 // recordLateExit records the exit of a program whose result the closed cell has not begun to capture.
 func (w *workspace) recordLateExit() error {
+	w.awaitEndedProgram()
 	var program *core.ExitedProgram
 	w.cell.applyInput(func(int64) { program = w.cell.core.FindExitedProgram(w.taskID) })
 	if program == nil || w.hasUnstoredResult {
 		return nil
 	}
 	return w.recordExit(context.Background(), &core.Operation{Task: w.job.Task, WorkDone: program.Exit.WorkDone, ExitedProgram: program})
+}
+
+// awaitEndedProgram waits for the exit of a program whose command has ended. Its sandbox closes in between, which takes seconds for many files.
+func (w *workspace) awaitEndedProgram() {
+	if w.instance == nil || w.job.Task.Spec.Exec == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lateExitTimeout)
+	defer cancel()
+	// A pause reports an end that the driver has yet to see. In process mode it would also save an image.
+	if !w.hasEnded.Load() && !ledger.HasProcessLayout(w.job.Task.Spec) {
+		_ = w.pauseInstance(ctx, 0) // A job that cannot be paused is stopped like any that still runs.
+	}
+	if w.hasEnded.Load() {
+		select {
+		case <-w.exited:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (w *workspace) writeExitRecord(program *core.ExitedProgram) error {

@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"sync"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -28,8 +30,32 @@ func TestOperationThatAShutdownHasEndedCanBeCancelled(t *testing.T) {
 }
 
 func TestShutdownRecordsTheExitOfAJobWhoseResultCaptureHasNotBegun(t *testing.T) {
+	t.Run("the sandbox has closed", func(t *testing.T) {
+		testLateExit(t, func(p *scriptedProgram) { p.workspace.NotifyExit(driver.Exit{}) })
+	})
+	t.Run("only the command has ended", func(t *testing.T) {
+		testLateExit(t, func(p *scriptedProgram) { p.workspace.instance = &endingProgram{scriptedProgram: p} })
+	})
+}
+
+// endingProgram reports its end at the first pause, and its exit concurrently.
+type endingProgram struct {
+	*scriptedProgram
+	once sync.Once
+}
+
+func (p *endingProgram) Pause(context.Context, int64) ([]*umbrav1.Output, error) {
+	p.once.Do(func() {
+		p.workspace.NotifyEnd()
+		go p.workspace.NotifyExit(driver.Exit{})
+	})
+	return nil, nil
+}
+
+func testLateExit(t *testing.T, endProgram func(*scriptedProgram)) {
 	ctx, shutDown := context.WithCancel(t.Context())
-	w := newScriptedProgram(ctx, t).workspace
+	p := newScriptedProgram(ctx, t)
+	w := p.workspace
 	c := w.cell
 	task := newProgramTask()
 	object := &ledgerpb.Object{Id: 1, Replicas: []*ledgerpb.Replica{{Cell: c.name}}}
@@ -41,7 +67,7 @@ func TestShutdownRecordsTheExitOfAJobWhoseResultCaptureHasNotBegun(t *testing.T)
 	shutDown()
 	c.close()
 
-	w.NotifyExit(driver.Exit{})
+	endProgram(p)
 	require.NoError(t, c.removeWorkspaces())
 
 	if record, err := readExitRecord(w.directory); err != nil || record.Program.Task.Epoch != task.Epoch {

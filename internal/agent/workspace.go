@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/synthetic"
@@ -57,6 +59,10 @@ type workspace struct {
 	// usesTransitStorage is set once the core has admitted the unpacking ahead of a move with SharesStorage.
 	usesTransitStorage bool
 
+	// hasEnded is set by NotifyEnd, and exited is signalled by NotifyExit.
+	hasEnded atomic.Bool
+	exited   wait.Signal
+
 	// Guarded by the cell's mutex.
 	epoch                 uint64
 	acknowledgedRequestID uint64
@@ -78,7 +84,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 		return w
 	}
 	directory := filepath.Join(c.getJobsDirectory(), strconv.FormatUint(taskID, 10))
-	w := &workspace{cell: c, taskID: taskID, directory: directory, initialShortageCount: c.shortageCount.Load()}
+	w := &workspace{cell: c, taskID: taskID, directory: directory, initialShortageCount: c.shortageCount.Load(), exited: wait.NewSignal()}
 	w.job = locateDirectories(directory)
 	w.job.Host = w
 	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c})
@@ -281,6 +287,7 @@ func (w *workspace) GetTask() *ledgerpb.Task {
 // NotifyEnd implements driver.Host.
 func (w *workspace) NotifyEnd() {
 	c := w.cell
+	w.hasEnded.Store(true)
 	c.applyInput(func(now int64) { c.core.NotifyEnd(now, w.taskID, w.job.Task.Epoch) })
 }
 
@@ -288,4 +295,5 @@ func (w *workspace) NotifyEnd() {
 func (w *workspace) NotifyExit(exit driver.Exit) {
 	c := w.cell
 	c.applyInput(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit) })
+	w.exited.Notify()
 }
