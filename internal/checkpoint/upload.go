@@ -67,11 +67,11 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 	// The receiver grants credit by data frames that each hold a byte count.
 	unsent := bytes.NewBuffer(request.Data)
 	reply, err := s.readReply(func(credit []byte) error {
-		// A write has no deadline, and nothing reads meanwhile.
-		watchdog := time.AfterFunc(s.stallTimeout, func() { s.cancel(fmt.Errorf("%s: %w: write stalled", s.peerName, ErrUnreachable)) })
-		defer watchdog.Stop()
 		byteCount, _ := binary.Uvarint(credit)
-		return s.writeFrame(frameData, unsent.Next(int(min(byteCount, maxFrameBytes))))
+		frame := append(make([]byte, frameHeaderSize), unsent.Next(int(min(byteCount, maxFrameBytes)))...)
+		// A write has no deadline, so the reads continue meanwhile, and report any failure. The next credit follows this frame.
+		go func() { _ = s.writePreparedFrame(frameData, frame) }()
+		return nil
 	})
 	if err != nil {
 		return UploadResult{}, err

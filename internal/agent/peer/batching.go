@@ -87,13 +87,15 @@ func (c *batchingConn) replaceBatch(buffer []byte) error {
 // connection is TLS over a batchingConn. Calls of Write must not overlap.
 type connection struct {
 	*tls.Conn
-	socket *batchingConn
+	socket   *batchingConn
+	progress *progressConn
 }
 
 func newConnection(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) connection {
 	config.DynamicRecordSizingDisabled = true
-	socket := &batchingConn{Conn: raw}
-	return connection{wrap(socket, config), socket}
+	progress := &progressConn{Conn: raw}
+	socket := &batchingConn{Conn: progress}
+	return connection{wrap(socket, config), socket, progress}
 }
 
 func (c connection) Write(data []byte) (int, error) {

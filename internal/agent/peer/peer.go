@@ -12,6 +12,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
@@ -31,7 +32,7 @@ type Route struct {
 // targetCell. A server passes an empty sourceCell. After an error raw is closed.
 func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, sourceCell, targetCell string) (net.Conn, error) {
 	connection := newConnection(raw, tls.Client, credentials.NewClientConfig(pki.ExpectCell(targetCell)))
-	err := runHandshake(ctx, raw, func() error {
+	err := runHandshake(ctx, connection.progress, func() error {
 		if max(len(sourceCell), len(targetCell)) > math.MaxUint8 {
 			return fmt.Errorf("a cell name exceeds %d bytes", math.MaxUint8)
 		}
@@ -49,7 +50,7 @@ func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, 
 func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (net.Conn, Route, error) {
 	connection := newConnection(raw, tls.Server, credentials.NewServerConfig(pki.ExpectRole(pki.RoleAgent, pki.RoleServer)))
 	var route Route
-	err := runHandshake(ctx, raw, func() (err error) {
+	err := runHandshake(ctx, connection.progress, func() (err error) {
 		if route, err = readPreface(connection); err != nil {
 			return err
 		}
@@ -69,9 +70,11 @@ func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (ne
 }
 
 // runHandshake runs exchange until ctx ends, and closes raw unless it succeeds.
-func runHandshake(ctx context.Context, raw net.Conn, exchange func() error) error {
+func runHandshake(ctx context.Context, raw *progressConn, exchange func() error) error {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
+	startedAt := time.Now()
 	err := exchange()
+	raw.roundTrip = time.Since(startedAt)
 	if !stop() {
 		return context.Cause(ctx)
 	}
