@@ -82,6 +82,8 @@ that the code had when they were written. Packages are below `internal/`, except
 
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
+| The next epoch commits a fenced job's result | [collecting-results](collecting-results.md) | `planner/liveness` | Current |
+| Failed copies blame the link | [crosslink-failures](crosslink-failures.md) | `planner/migration` | Current |
 | The agent has a pure core | [agent-core](agent-core.md) | `agent/core` | Current |
 | Jobs run on a lease of the sensor's readings | [sensor-lease](sensor-lease.md) | `agent` | Current |
 | Quarantine, restarts, duplicate agents and clock steps | [sick-nodes](sick-nodes.md) | `planner/liveness`, `agent` | Current |
@@ -360,7 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Logs had gaps without a notice | [bug-log-gaps-without-notice](bug-log-gaps-without-notice.md) |
 | A later instance hid the loss of an earlier one's logs | [bug-later-instance-hides-log-gap](bug-later-instance-hides-log-gap.md) |
 | Downloads misread `tail=0` and an empty `--output`, and named directories in two ways | [bug-download-arguments](bug-download-arguments.md) |
-| A result that was damaged before its replication repeated the job (partly open) | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
+| A result that was damaged before its replication repeated the job | [bug-damaged-result-repeats-job](bug-damaged-result-repeats-job.md) |
 | A short full disk prevented the repair of a damaged result | [bug-full-disk-defeats-result-repair](bug-full-disk-defeats-result-repair.md) |
 | Logs hung on a cell with limits of zero | [bug-logs-hang-without-heat](bug-logs-hang-without-heat.md) |
 | A cut late in a long forecast stopped a shard | [bug-long-forecast-cut-stalls-shard](bug-long-forecast-cut-stalls-shard.md) |

@@ -11,7 +11,9 @@ On real processes this repaired 30 MB of outputs, a result in process mode, one 
 
 **Cost.** One more capture, only after damage.
 
-**What remains.** `damaged-result-repeats-job`. No fix is possible if the job's own files are damaged too, since no copy is left.
-Two cases were not reached. A restarted agent removes the directories of a stored result. The result of a failure repeats the state of the last checkpoint, which the directories no longer hold.
+**A second attempt** closed `damaged-result-repeats-job`. A restarted agent removed the directories of a stored result. It now keeps those of a success, with a record of
+the version and its digest. The digest makes a sync unnecessary, so this costs one small file for each program.
 
-**Tests.** `TestExitSurvivesDamageToItsUnreplicatedResult`, which moved from the core to the agent and damages real files, and `TestResultIsNotRepairedFromAChangedWorkingCopy`. `TestExitSurvivesDamageToItsUnreplicatedResultAfterARestart` is expected to fail.
+**What remains** is a limit. If the job's own files are damaged too, no copy is left. So it is with the state that the result of a failure repeats, which the directories no longer hold.
+
+**Tests.** `TestExitSurvivesDamageToItsUnreplicatedResult`, which moved from the core to the agent and damages real files, and `TestResultIsNotRepairedFromAChangedWorkingCopy`. `TestExitSurvivesDamageToItsUnreplicatedResultAfterARestart` covers the restart.

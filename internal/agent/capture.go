@@ -153,6 +153,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		request.OnRead, request.AddedDigests, request.ExpectedResult = nil, nil, &snapshot.Result.Digest
 		w.resultRepair = &request
 	}
+	if plan.isSuccess && operation.ExitedProgram != nil {
+		w.writeResultRecord(operation.ExitedProgram.Task, snapshot)
+	}
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	result.Content = describeSnapshot(snapshot)
 	return nil

@@ -81,8 +81,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
 	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
-	var recoveryErr error
-	config.ExitedPrograms, recoveryErr = c.recoverWorkspaces(exits)
+	recoveryErr := c.recoverWorkspaces(&config)
 	storedObjects, err := c.store.ListObjects()
 	for _, id := range storedObjects {
 		config.StoredObjects = append(config.StoredObjects, uint64(id))

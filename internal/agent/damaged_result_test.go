@@ -2,12 +2,12 @@ package agent
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
@@ -18,7 +18,8 @@ import (
 
 // captureResult stores the program's result, and returns the content that its exit would name.
 func (p *scriptedProgram) captureResult() *ledgerpb.Content {
-	p.captureVersion(p.t.Context(), core.Operation{Purpose: core.PurposeResult})
+	program := &core.ExitedProgram{Task: newProgramTask(), Exit: &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: 1, Epoch: 1}}}
+	p.captureVersion(p.t.Context(), core.Operation{Purpose: core.PurposeResult, ExitedProgram: program})
 	return describeSnapshot(require.Value(p.workspace.cell.store.GetSnapshot(1, checkpoint.Version{Epoch: 1, Sequence: p.sequence})))
 }
 
@@ -109,17 +110,28 @@ func TestResultIsNotRepairedFromAChangedWorkingCopy(t *testing.T) {
 }
 
 func TestExitSurvivesDamageToItsUnreplicatedResultAfterARestart(t *testing.T) {
-	p := startScriptedProgram(t)
-	p.runStep("first")
-	content := p.captureResult()
-	p.damageStoredFiles("*.pack", invertFirstByte)
-	exit := &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: 1, Epoch: 1}, Result: &ledgerpb.Checkpoint{Content: content}}
-	restarted := require.Value(newCell(p.workspace.cell.agent, "p0-c0", "p0", []*ledgerpb.ExitReport{exit}))
-	restarted.close()
+	for _, pattern := range []string{"*.pack", "*"} {
+		p := startScriptedProgram(t)
+		p.runStep("first")
+		p.captureVersion(t.Context(), core.Operation{Purpose: core.PurposeRequested})
+		p.runStep("tiles/second")
+		p.stageDirectory("empty")
+		content := p.captureResult()
+		p.damageStoredFiles(pattern, invertFirstByte)
+		exit := &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: 1, Epoch: 1}, Result: &ledgerpb.Checkpoint{Content: content}}
+		restarted := require.Value(newCell(p.workspace.cell.agent, "p0-c0", "p0", []*ledgerpb.ExitReport{exit}))
 
-	var violation error
-	if result := replicateResult(t, restarted, content); result.Status != core.StatusOK {
-		violation = fmt.Errorf("status = %s, which interrupts the job, expected %s", result.Status, core.StatusOK)
+		if result := replicateResult(t, restarted, content); result.Status != core.StatusOK {
+			t.Errorf("%s: status = %s with message %q, expected %s", pattern, result.Status, result.Message, core.StatusOK)
+		}
+
+		restarted.applyInput(func(now int64) {
+			restarted.core.ApplyUpdate(&agentpb.ScheduleUpdate{Full: true, Objects: []*ledgerpb.Object{{Id: 1, Content: content}}})
+			restarted.core.EndSession(now)
+		})
+		restarted.agent.goroutines.Wait()
+		if _, err := os.Stat(p.workspace.directory); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("%s: Stat error = %v, expected the acknowledgement to remove the job's directories", pattern, err)
+		}
 	}
-	require.ExpectedFailure(t, "damaged-result-repeats-job", violation)
 }

@@ -131,16 +131,20 @@ func sumFileSizes(directory string) (byteCount int64) {
 	return byteCount
 }
 
-// recoverWorkspaces reopens the workspaces of the previous process that hold a result which savedExits
-// lack, and returns their programs. No instance outlives its agent, so it removes the others.
-func (c *cell) recoverWorkspaces(savedExits []*ledgerpb.ExitReport) (programs []*core.ExitedProgram, err error) {
+// recoverWorkspaces reopens the workspaces of the previous process that hold an unacknowledged
+// result, and adds them to config. No instance outlives its agent, so it removes the others.
+func (c *cell) recoverWorkspaces(config *core.Config) (err error) {
 	entries, _ := os.ReadDir(c.getJobsDirectory()) // A cell that has run no job lacks the directory.
 	for _, entry := range entries {
 		directory := filepath.Join(c.getJobsDirectory(), entry.Name())
+		if task := c.reopenStoredResult(directory, config.Exits); task != nil {
+			config.ResultOwners = append(config.ResultOwners, task)
+			continue
+		}
 		record, openErr := readExitRecord(directory)
-		if openErr == nil && !slices.ContainsFunc(savedExits, record.isSupersededBy) {
+		if openErr == nil && !slices.ContainsFunc(config.Exits, record.isSupersededBy) {
 			if openErr = c.reopenWorkspace(record); openErr == nil {
-				programs = append(programs, record.Program)
+				config.ExitedPrograms = append(config.ExitedPrograms, record.Program)
 				continue
 			}
 		}
@@ -151,7 +155,7 @@ func (c *cell) recoverWorkspaces(savedExits []*ledgerpb.ExitReport) (programs []
 		c.keepOrphanedLogs(directory)
 		err = errors.Join(err, filetree.Remove(directory))
 	}
-	return programs, err
+	return err
 }
 
 // removeExitRecord begins the removal of a workspace's directory, so that the record outlasts no file that it describes.

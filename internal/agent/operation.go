@@ -26,7 +26,11 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationStart:
 		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
 	case core.OperationCapture:
-		err = c.getWorkspace(operation.ID).captureVersion(ctx, operation, &result)
+		if operation.Original != nil {
+			result.Content, err = c.copyResult(ctx, operation)
+		} else {
+			err = c.getWorkspace(operation.ID).captureVersion(ctx, operation, &result)
+		}
 	case core.OperationStop:
 		err = c.getWorkspace(operation.ID).remove(operation.KeepsLogs)
 	case core.OperationReplicate:
@@ -164,22 +168,20 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 	return result, err
 }
 
-// repairResult rewrites what the store has lost of a task's result from the job's directories. It returns damageErr if no retry
-// can do that. The version and its digests stay the same, so the saved exit remains valid.
-func (c *cell) repairResult(ctx context.Context, taskID uint64, damageErr error) error {
-	c.mutex.Lock()
-	w := c.workspaces[taskID]
-	c.mutex.Unlock()
-	if w == nil || w.resultRepair == nil {
-		return damageErr
+// copyResult stores the result of a fenced instance as the version of the collecting one.
+func (c *cell) copyResult(ctx context.Context, operation *core.Operation) (*ledgerpb.Content, error) {
+	id, source, destination := checkpoint.ObjectID(operation.ID), getVersion(operation.Original), getVersion(operation.Content)
+	snapshot, err := c.store.CopyVersion(ctx, id, source, destination)
+	if classifyError(err) == core.StatusLost {
+		if err = c.repairResult(ctx, operation.ID, err); err == nil {
+			snapshot, err = c.store.CopyVersion(ctx, id, source, destination)
+		}
 	}
-	_, err := c.store.Capture(ctx, *w.resultRepair)
-	c.agent.Logger.Warn("repair a damaged result", "cell", c.name, "id", taskID, "error", err)
-	c.suspectObject(checkpoint.ObjectID(taskID))
-	if err == nil || driver.IsExhaustion(err) {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	return damageErr
+	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+	return describeSnapshot(snapshot), nil
 }
 
 // reachPoint lets a fault test hold the move that task, the source's record, describes.

@@ -54,7 +54,9 @@ type workspace struct {
 	initialShortageCount int64
 	// hasUnstoredResult is set from the writing of an exitRecord until the capture of the result.
 	hasUnstoredResult bool
-	// resultRepair captures the stored result again, as the same version. It is nil until this process has captured the result.
+	// hasResultRecord is set once the directories have a resultRecord.
+	hasResultRecord bool
+	// resultRepair captures the stored result again, as the same version. It is nil until the result is stored.
 	resultRepair *checkpoint.CaptureRequest
 	// usesTransitStorage is set once the core has admitted the unpacking ahead of a move with SharesStorage.
 	usesTransitStorage bool
@@ -113,7 +115,7 @@ func getLogDirectory(job driver.Job) string {
 func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
 		err = errors.Join(err, w.recordLateExit())
-		if !w.hasUnstoredResult { // The next process stores it.
+		if !w.hasUnstoredResult && !w.hasResultRecord { // The next process stores or repairs it.
 			err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
 		}
 	}

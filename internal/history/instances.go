@@ -29,6 +29,7 @@ func (t *taskChecker) checkInstances() {
 		}
 		if revision.State == StateSucceeded {
 			t.checkSuccess(previous, revision)
+			t.checkCollection(previous, revision)
 		}
 		if revision.hasLostCheckpoint() {
 			t.checkLoss(previous.Checkpoint, revision)

@@ -31,3 +31,26 @@ func (t *taskChecker) checkHandoff(previous, revision *Revision) {
 		t.report(RuleWorkDiscarded, revision.Received, "the job moved from %s to %s with the old version %v, expected a final one", previous.Cell, revision.Cell, version)
 	}
 }
+
+// checkCollection checks that an instance which has succeeded without a start commits the success of the last one that ran, on the same cell (P3).
+func (t *taskChecker) checkCollection(previous, revision *Revision) {
+	isStart := func(event *JobEvent) bool { return event.Kind == JobStarted && event.Epoch == revision.Epoch }
+	if findFirst(t.Events, isStart) != nil || !t.requiresEvidence(previous.Cell, revision) {
+		return
+	}
+	for _, earlier := range slices.Backward(t.Revisions) {
+		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch {
+			continue
+		}
+		if earlier.Cell != previous.Cell {
+			t.report(RuleStaleCommit, revision.Received, "epoch %d committed a result on %s without a start, after the instance of epoch %d on %s",
+				revision.Epoch, previous.Cell, earlier.Epoch, earlier.Cell)
+			return
+		}
+		if findFirst(t.Events, func(event *JobEvent) bool {
+			return event.Kind == JobExited && event.Epoch == earlier.Epoch && event.ExitCode == 0
+		}) != nil {
+			return
+		}
+	}
+}

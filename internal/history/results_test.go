@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -35,6 +36,9 @@ func TestCheckFindsDiscardedWork(t *testing.T) {
 		}},
 		"moved after its exit": {RuleWorkDiscarded, true, func(f *fixture) {
 			f.events = append(f.events, JobEvent{TaskKey: jobKey, Version: Version{1, 2}, Kind: JobExited, Time: 12 * second, Cell: "p0-c0"})
+		}},
+		"collected after an instance elsewhere": {RuleStaleCommit, true, func(f *fixture) {
+			f.events = slices.DeleteFunc(f.events, func(event JobEvent) bool { return event.Kind == JobStarted && event.Epoch == 2 })
 		}},
 		"moved without a save": {RuleWorkDiscarded, true, func(f *fixture) { f.getJob(2).Checkpoint = f.getJob(1).Checkpoint }},
 		"committed output changes": {RuleOutputMismatch, true, func(f *fixture) {

@@ -98,7 +98,7 @@ func MustMoveJobs(cell *ledgerpb.Cell) bool {
 
 // IsDurable reports whether a copy on the cell counts toward the required copies.
 func IsDurable(cell *ledgerpb.Cell) bool {
-	return cell.GetLiveness() != ledgerpb.Liveness_LIVENESS_LOST && !IsEvacuating(cell)
+	return cell.GetLiveness() != ledgerpb.Liveness_LIVENESS_LOST && !cell.GetAreCopiesExpired() && !IsEvacuating(cell)
 }
 
 // IsSchedulable reports whether the cell may get new jobs and copies.

@@ -136,7 +136,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 	if cell.countActiveTasks() > MaxTasksPerCell+MaxSlotWaiters || cell.HasMoreInstances(MaxTasksPerCell) {
 		return fmt.Errorf("cell %q has %d tasks, limit %d: %w", name, cell.TaskCount(), MaxTasksPerCell, ErrOvercommitted)
 	}
-	if cell.JobCount > 0 && cell.isLost {
+	if cell.JobCount > 0 && cell.isLost && !cell.hasOnlyCollectingInstances() {
 		return fmt.Errorf("cell %q is lost with %d unfenced jobs: %w", name, cell.JobCount, ErrEpochMismatch)
 	}
 	return nil

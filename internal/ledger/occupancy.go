@@ -236,7 +236,7 @@ func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 			return nil
 		}
 	}
-	if cellName == "" || task.Spec.MemoryBytes == 0 && len(task.StorageCells) == 0 {
+	if cellName == "" || IsCollecting(task) || task.Spec.MemoryBytes == 0 && len(task.StorageCells) == 0 {
 		return nil
 	}
 	cell, now := s.cells.Get(cellName), change.Transaction.Time

@@ -26,7 +26,7 @@ func checkResult(old, task *ledgerpb.Task) error {
 	if count := GetResumePoint(task).GetOutputsAheadCount(); count > 0 && !IsFinished(task) {
 		return fmt.Errorf("the resume point of an unfinished task has outputs_ahead_count=%d: %w", count, ErrMalformed)
 	}
-	if task.HasJobEnded && (!IsStarted(task) || task.Epoch != old.GetEpoch()) {
+	if task.HasJobEnded && (!IsStarted(task) || task.Epoch != old.GetEpoch() && !IsCollecting(task)) {
 		return fmt.Errorf("has_job_ended is set without the instance of epoch=%d: %w", old.GetEpoch(), ErrEpochMismatch)
 	}
 	if task.PendingStop != nil && (!IsStarted(task) || task.Epoch != old.GetEpoch() || task.HasJobEnded || task.Move != nil || len(task.Reservation) > 0) {

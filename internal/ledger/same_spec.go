@@ -47,6 +47,7 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 	normalized := proto.CloneOf(spec)
 	for _, input := range normalized.GetInputs() {
+		input.UnpackedBytes = 0
 		// These describe the content that had the input's name, which may have been replaced since.
 		input.Digest, input.SizeBytes, input.TaskId = "", 0, 0
 		if input.Form == ledgerpb.InputForm_INPUT_FORM_DIRECTORY {

@@ -233,6 +233,9 @@ func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.
 		lifecycle.RejectTask(now, task, waitingForDependencies)
 		return
 	}
+	if p.liveness.AwaitResult(now, task, cause.Reason) {
+		return
+	}
 	deadline := p.suggestDeadline(now, task)
 	lifecycle.RejectTask(now, task, cause).SuggestedDeadline = deadline
 }

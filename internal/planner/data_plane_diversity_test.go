@@ -22,24 +22,19 @@ func TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater(t *testing.
 	d.checkpoint(id)
 }
 
-func TestResultThatWaitsForSilentPlatformOutlastsExitTimeout(t *testing.T) {
+func TestResultThatWaitsForCopiesOutlastsExitTimeout(t *testing.T) {
 	d := newDataPlane(t, 2, 3)
-	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration, spec.Deadline = second, second, d.now+minute })
-	// The cell is checked for missing exits when it is visited.
-	advanceWithVisits := func(minuteCount int) {
-		for range minuteCount {
-			d.advance(minute)
-			d.publish("p0-c0", false)
-		}
-	}
-	advanceWithVisits(3)
-	d.silencePlatform("p1")
+	shorten := func(spec *pb.Spec) { spec.Duration, spec.MaxDuration, spec.Deadline = second, second, d.now+minute }
+	exitedID, unreportedID := d.submit("p0-c0", shorten), d.submit("p0-c0", shorten)
+	d.reportJobEnd(exitedID)
 
-	if advanceWithVisits(16); d.state.Task(id) == nil {
-		t.Fatal("the task has failed, expected it to wait until its result can commit")
+	d.advance(30 * minute)
+
+	if d.state.Task(exitedID) == nil {
+		t.Error("the task has failed, expected it to wait until its result can commit")
 	}
-	if advanceWithVisits(15); d.state.Task(id) != nil {
-		t.Errorf("task = %v, expected a failure once the platform is fenced and still no exit arrives", d.state.Task(id))
+	if task := d.state.Task(unreportedID); task != nil {
+		t.Errorf("task = %v, expected a failure without a report of its end", task)
 	}
 }
 

@@ -94,7 +94,8 @@ func (p *Planner) findTimeShortfall(task *ledgerpb.Task, cell *cellEntry, demand
 	neededTime := timeline.DivideUp(demand.Work, spec.Power) + spec.Deadline - demand.End
 	availableTime := max(0, spec.Deadline-demand.Start)
 	missingTime := neededTime - availableTime
-	if transferTime := p.replicas.EstimateStagingTime(task, cell.Cell) + p.computeMoveAllowance(task, cell); missingTime <= transferTime {
+	transferTime, _ := p.replicas.EstimateStagingSteps(task, cell.Cell)
+	if transferTime += p.computeMoveAllowance(task, cell); missingTime <= transferTime {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_TIME, transferTime, transferTime-missingTime), missingTime > 0
 	}
 	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true

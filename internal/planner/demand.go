@@ -106,7 +106,7 @@ func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry)
 func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.Demand, cell *cellEntry) {
 	if ledger.NeedsObject(task.Spec) {
 		stagingTime := p.replicas.EstimateStagingTime(task, cell.Cell)
-		demand.Work += computeWork(task.Spec, min(stagingTime, max(0, task.Spec.Deadline-now)))
+		demand.Work += computeWork(task.Spec, min(stagingTime, max(maxSuggestionHorizon, task.Spec.Deadline-now)))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
 	demand.Footprint = p.computeFootprint(task, cell)
@@ -146,7 +146,7 @@ func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cau
 func (p *Planner) checkHostInService(task *ledgerpb.Task, cell *cellEntry, isInService bool) (lifecycle.Cause, bool) {
 	isEligible := isInService && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
 		ledger.CanHost(cell.Record, task) && !p.isAvoided(task, cell) && !p.migrations.IsFailedTarget(p.getTime(), task, cell.name) &&
-		p.replicas.CanRestore(task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
+		p.replicas.CanRestore(p.getTime(), task, cell.Cell) && !p.liveness.AwaitsNeighbor(p.getTime(), task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
 	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }
 

@@ -47,6 +47,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		p.revokeAdvanceReservations(now, cell)
 	}
 	if !cell.isSchedulable {
+		p.liveness.ReviewCollections(now, cell.Cell)
 		p.relocateStorageReservations(now, cell)
 		if lifecycle.IsConnected(p.state, cell.name) {
 			p.resumeMovingTasks(now, cell)

@@ -96,8 +96,6 @@ type cellEntry struct {
 	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64
-	// lackedHoldersAt is the last such check at which no result of the cell could commit.
-	lackedHoldersAt int64
 	// sampledAt is the last call of sampleCells that visited the cell.
 	sampledAt uint64
 	trend     limitTrend

@@ -283,6 +283,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.recordJobEnd(now, report.Cell, kind.JobEnd)
 	case *ledgerpb.Report_Stop:
 		return p.completeStop(now, report.Cell, kind.Stop)
+	case *ledgerpb.Report_MissingResult:
+		return p.liveness.RecordMissingResult(now, report.Cell, kind.MissingResult)
 	case *ledgerpb.Report_Exit:
 		return p.recordExit(now, report.Cell, kind.Exit)
 	case *ledgerpb.Report_Checkpoint:

@@ -83,14 +83,15 @@ func TestSuspectedFailureWithoutTimeToRestartFails(t *testing.T) {
 	s.expectStatus("job", pb.Status_STATUS_FAILED)
 }
 
-func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
-	for witnessCount, expected := range map[int]bool{1: false, 2: true} {
+func TestCopyFailuresNeedTwoWitnessesAndANeighbor(t *testing.T) {
+	for witnesses, expected := range map[[2]string]bool{{"p1-c1", "p1-c1"}: false, {"p0-c0", "p0-c1"}: false, {"p0-c0", "p1-c1"}: true} {
 		s := newTestShard(t, 2, 3)
 		for index := range 2 * liveness.MinSeriesLength {
-			reporter := fmt.Sprint("p0-c", index%witnessCount)
-			// The only other schedulable platform is p1, so the victim soon is a replica.
+			reporter := witnesses[index%2]
+			// A pinned job has a replica on each platform, so the victim soon is one.
 			for attempt := 0; ledger.IsSchedulable(s.state.Cell("p1-c0").Record) && attempt < 20; attempt++ {
-				task := s.submit(fmt.Sprint("job", index, "-", attempt), 1, hour, 2*hour, onCell(reporter), func(spec *pb.Spec) { spec.StateBytes = 10e6 })
+				task := s.submit(fmt.Sprint("job", index, "-", attempt), 1, hour, 2*hour, onCell(reporter), onPlatform(getPlatformName(reporter)),
+					func(spec *pb.Spec) { spec.StateBytes = 10e6 })
 				failure := &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: task.Id, FailedCell: "p1-c0"}}
 				if s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: reporter, Kind: failure}}}).Refusal == pb.Refusal_REFUSAL_NONE {
 					break
@@ -99,7 +100,7 @@ func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
 			s.advance(second)
 			s.planner.replicas.BecomeLeader()
 		}
-		expectEqual(t, fmt.Sprintf("quarantine with %d witnesses", witnessCount), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), expected)
+		expectEqual(t, fmt.Sprint("quarantine with the witnesses ", witnesses), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), expected)
 	}
 }
 
@@ -143,7 +144,7 @@ func TestFailedCopiesQuarantineOnlyACellThatSendsHeartbeats(t *testing.T) {
 		s.advance(second)
 		s.silentCells = map[string]bool{"p1-c0": isSilent}
 		for range 16 {
-			for _, reporter := range []string{"p0-c0", "p0-c1"} {
+			for _, reporter := range []string{"p0-c0", "p1-c1"} {
 				s.planner.liveness.RecordCopyFailure(s.now, reporter, "p1-c0", 0)
 			}
 			s.collectChanges()

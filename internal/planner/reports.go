@@ -15,12 +15,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// Times, in milliseconds.
-const (
-	// exitTimeout is how long after the deadline a connected cell may still report
-	// an exit. It allows for replicating a large result.
-	exitTimeout = 10 * 60_000
-)
+// exitTimeout is for how many milliseconds after the deadline a connected cell may still report an exit.
+const exitTimeout = 10 * 60_000
 
 // recordProgress corrects the estimate of a started task's work, and extends
 // its reservation if that no longer covers it.
@@ -56,7 +52,9 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 }
 
 // recordJobEnd protects an instance whose job has ended until it has replicated its result.
+// The report of a fenced instance is refused, but its task may collect the result under its next epoch.
 func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
+	p.liveness.CollectResult(now, cellName, report.Instance)
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil || old.HasJobEnded {
 		return cmp.Or(refusal, commit.EmptyResult)
@@ -101,6 +99,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 			task.DiscardedWork += max(0, task.WorkDone-ledger.GetResumePoint(task).GetWorkDone())
 		}
 		lifecycle.ReleaseCell(now, task)
+		task.FencedInstance = nil
 		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 		return p.committer.CommitResult(transaction, commit.EmptyResult)
 	}
@@ -121,18 +120,14 @@ func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 	return task.FailedAttempts < task.Spec.MaxAttempts && computeRestartSlack(now, task) > 0
 }
 
-// failUnreportedTasks fails the started tasks of a connected cell that have reported
-// no exit by exitTimeout after their deadline. A result that waits
-// for the cells of an unreachable platform is not late.
+// failUnreportedTasks fails the started tasks of a connected cell that have reported no exit by exitTimeout
+// after their deadline. A job meets its deadline by its exit, however long its result then waits for copies.
 func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
-	if cell.ObjectCount() > 0 && !p.replicas.CanAcknowledge(now, cell.Cell) {
-		cell.lackedHoldersAt = now
-	}
-	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt, cell.lackedHoldersAt)+exitTimeout {
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
 		return
 	}
 	for _, old := range slices.Collect(cell.StartedTasks) {
-		if old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
+		if old.Cell == cell.name && !ledger.HasJobExited(old) && now >= old.Spec.Deadline+exitTimeout {
 			task := lifecycle.CopyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
 			lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)

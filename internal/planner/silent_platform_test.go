@@ -20,8 +20,8 @@ func TestTaskOnSilentPlatformEndsAtItsDeadline(t *testing.T) {
 	if task := d.state.Task(id); task != nil {
 		violation = fmt.Errorf("outcome=%v a minute after the deadline, expected a final one", task.Decision.Outcome)
 	}
-	if d.advance(liveness.DefaultPlatformTimeout); d.state.Task(id) != nil {
-		t.Fatalf("task = %v, expected a rejection at the platform timeout", d.state.Task(id))
+	if d.advance(liveness.ResultTimeout); d.state.Task(id) != nil {
+		t.Fatalf("task = %v, expected a rejection at the result timeout", d.state.Task(id))
 	}
 	require.ExpectedFailure(t, "silent-platform-outlasts-deadline", violation)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -157,9 +156,8 @@ func TestStopOnSilentCellEndsWithoutAnAnswer(t *testing.T) {
 		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
 			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
 		}
-		if d.advance(second); d.state.Task(id) != nil {
-			t.Errorf("task = %v, expected a rejection 3 s before its deadline", d.state.Task(id))
-		}
+		d.advance(second)
+		d.expectCollecting(id)
 	})
 }
 
@@ -189,9 +187,8 @@ func TestStoppedJobOnSilentPlatformIsDecidedInTime(t *testing.T) {
 		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
 			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
 		}
-		if d.advance(second); d.state.Task(id) != nil {
-			t.Errorf("task = %v, expected a rejection 3 s before its deadline", d.state.Task(id))
-		}
+		d.advance(second)
+		d.expectCollecting(id)
 	})
 	t.Run("another platform returns to service", func(t *testing.T) {
 		d, id := startSilentStop(t, hour)
@@ -271,12 +268,8 @@ func TestJobThatEndsOnASilentPlatformKeepsItsResultAfterACut(t *testing.T) {
 	d.advance(58 * second)
 
 	clear(d.silent)
-	report := &pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}}}
-	result := d.planner.Execute(d.now, &pb.Command{Kind: &pb.Command_Report{Report: report}})
+	d.register("p0-c0", 1, 1, &pb.Instance{TaskId: id, Epoch: 1})
+	d.advance(second)
 
-	var err error
-	if !d.state.Task(id).GetHasJobEnded() {
-		err = fmt.Errorf("refusal = %v, expected the job's end to be recorded", result.Refusal)
-	}
-	require.ExpectedFailure(t, "unanswered-stop-discards-result", err)
+	d.report(d.newSuccessReport(id, 2), pb.Refusal_REFUSAL_NONE)
 }

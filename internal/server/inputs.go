@@ -154,6 +154,7 @@ func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledg
 		if err != nil {
 			return err
 		}
+		input.UnpackedBytes = unpackedBytes
 		spec.UnpackedBytes += unpackedBytes
 	}
 	return nil

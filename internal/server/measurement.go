@@ -88,7 +88,7 @@ func (s *dataRelay) setUnpackedBytes(ctx context.Context, submissions []*submiss
 		byteCount int64
 		err       error
 	}
-	sizes, sizesByEntry := map[artifactUse]*unpackedSize{}, map[*submission.Entry][]*unpackedSize{}
+	sizes, sizesByInput := map[artifactUse]*unpackedSize{}, map[*ledgerpb.Input]*unpackedSize{}
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentPins)
 	for _, entry := range submissions {
@@ -106,14 +106,17 @@ func (s *dataRelay) setUnpackedBytes(ctx context.Context, submissions []*submiss
 					return nil
 				})
 			}
-			sizesByEntry[entry] = append(sizesByEntry[entry], sizes[use])
+			sizesByInput[input] = sizes[use]
 		}
 	}
 	_ = calls.Wait() // Each size holds its own error.
-	for entry, entrySizes := range sizesByEntry {
-		for _, size := range entrySizes {
-			entry.Command.Spec.UnpackedBytes += size.byteCount
-			entry.Err = cmp.Or(entry.Err, size.err)
+	for _, entry := range submissions {
+		for input := range listArtifactInputs(entry.Command.Spec) {
+			if size := sizesByInput[input]; size != nil {
+				input.UnpackedBytes = size.byteCount
+				entry.Command.Spec.UnpackedBytes += size.byteCount
+				entry.Err = cmp.Or(entry.Err, size.err)
+			}
 		}
 	}
 }

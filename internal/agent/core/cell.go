@@ -38,6 +38,8 @@ type Config struct {
 	Exits []*ledgerpb.ExitReport
 	// ExitedPrograms lists the last Operation.ExitedProgram of each instance whose directories have survived, and that Exits lacks.
 	ExitedPrograms []*ExitedProgram
+	// ResultOwners lists the ExitedProgram.Task of those Exits whose directories have survived.
+	ResultOwners []*ledgerpb.Task
 	// ScrubInterval is the time in which every copy is read once. Zero disables scrubbing.
 	ScrubInterval int64
 	// ScrubbedID is the object that the scrub of an earlier process read last, or 0.
@@ -99,7 +101,11 @@ func NewCell(config Config, effects Effects) *Cell {
 	for _, program := range config.ExitedPrograms {
 		c.getJob(program.Task.Id).restoreExitedProgram(program)
 	}
-	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms = nil, nil, nil
+	for _, task := range config.ResultOwners {
+		j := c.getJob(task.Id)
+		j.origin, j.directoryOwner = task, task
+	}
+	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms, c.config.ResultOwners = nil, nil, nil, nil
 	return c
 }
 

@@ -19,6 +19,8 @@ type commit struct {
 	isCaptured bool
 	// content is nil for an exit without a result.
 	content *ledgerpb.Content
+	// original is the version of a fenced epoch that a collecting instance stores again.
+	original *ledgerpb.Content
 
 	workDone                       int64
 	outputCount, outputsAheadCount uint64
@@ -191,7 +193,7 @@ func (j *job) describeCapture() *Operation {
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
 	}
-	if pending.purpose == PurposeResult {
+	if operation.Original = pending.original; pending.purpose == PurposeResult && pending.original == nil {
 		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, AttemptNumber: j.origin.FailedAttempts + 1}
 		operation.ExitedProgram = j.describeExitedProgram()
 	}

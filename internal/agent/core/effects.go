@@ -105,6 +105,8 @@ type Operation struct {
 	// PartCount, if it exceeds 1, has a capture copy its state along Cells in that many
 	// parts as it goes. All but the last use the sequences before that of Content.
 	PartCount int
+	// Original, if set, is a stored version that a capture copies in place of the directories.
+	Original *ledgerpb.Content
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
 	// Exit is how the job has ended, in the capture of a result.

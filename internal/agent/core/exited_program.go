@@ -24,7 +24,7 @@ type ExitedProgram struct {
 // FindExitedProgram returns the task's instance if its program has exited and its result is not captured, or nil.
 func (c *Cell) FindExitedProgram(taskID uint64) *ExitedProgram {
 	j := c.findJob(taskID)
-	if j == nil || j.commit == nil || j.commit.isCaptured {
+	if j == nil || j.commit == nil || j.commit.isCaptured || j.commit.original != nil {
 		return nil
 	}
 	return j.describeExitedProgram()

@@ -105,6 +105,8 @@ type instance struct {
 	stopReportAt int64
 	// exit is set in phaseExited.
 	exit *ledgerpb.ExitReport
+	// isResultSettled is set once the planner has committed or declined the result of an instance that the schedule omits.
+	isResultSettled bool
 }
 
 func (j *job) getInstance() *ledgerpb.Instance {
@@ -153,8 +155,13 @@ func (c *Cell) advanceJob(j *job) {
 	if !c.hasSchedule {
 		return // Only a schedule tells whether a saved exit is obsolete.
 	}
+	if c.keepsResult(j) {
+		c.advanceKeptResult(j)
+	}
 	if c.hasFencedResult(j) {
 		c.captureFencedResult(j)
+		return
+	} else if c.keepsResult(j) {
 		return
 	}
 	wasSending := j.takesPoints() && j.commit.isPeriodicTransfer()
@@ -198,9 +205,7 @@ func (c *Cell) removeInstance(j *job) {
 	if j.phase == phaseExited {
 		c.effects.ForgetExit(j.id)
 	}
-	hasCommittedResult := j.commit != nil && j.commit.purpose == PurposeResult && j.commit.content != nil &&
-		ledger.CompareVersions(c.findObject(j.id).getRecord().GetContent(), j.commit.content) == 0
-	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !hasCommittedResult
+	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !c.hasCommittedResult(j)
 	j.phase = phaseAbsent
 	c.setDemand(j, load{})
 	c.grantPower(j, load{})
@@ -208,6 +213,9 @@ func (c *Cell) removeInstance(j *job) {
 	c.dropMove(j)
 	delete(c.reporters, j.report.number)
 	j.instance, j.prepared = instance{}, nil
+	if o := c.findObject(j.id); o != nil {
+		c.queueObject(o)
+	}
 }
 
 // advanceAbsentJob cleans up after a predecessor, and then creates the instance
@@ -223,6 +231,8 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case j.task == nil:
 		j.isObsolete = true
 	case ledger.IsEvicted(j.task):
+	case ledger.IsCollecting(j.task):
+		c.reportMissingResult(j)
 	case c.isOwner(j):
 		restored := ledger.GetResumePoint(j.task)
 		j.instance = instance{

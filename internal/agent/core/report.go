@@ -14,7 +14,7 @@ const (
 	restoreReportInterval = 500
 )
 
-// pendingReport is a checkpoint or exit report that awaits its result. A job has
+// pendingReport is a checkpoint or exit report, or without a commit the offer of a result, that awaits its answer. A job has
 // at most one, because the outputs in a report extend the last accepted one.
 type pendingReport struct {
 	number    uint64
@@ -41,12 +41,22 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 		c.completeInventoryPart(true)
 		return true
 	}
+	return c.completeReport(number, ledgerpb.Refusal_REFUSAL_NONE)
+}
+
+// completeReport ends the pendingReport with the given number, and reports whether there is one.
+func (c *Cell) completeReport(number uint64, refusal ledgerpb.Refusal) bool {
 	j := c.reporters[number]
 	if j == nil {
 		return false
 	}
 	delete(c.reporters, number)
-	if pending := j.report.commit; pending == j.commit {
+	pending := j.report.commit
+	if pending == nil && refusal != ledgerpb.Refusal_REFUSAL_NONE && refusal != ledgerpb.Refusal_REFUSAL_STALE_EPOCH {
+		return true // The planner has not seen the offer, which is repeated when it expires.
+	}
+	j.isResultSettled = j.task == nil && (pending == nil || pending.purpose == PurposeResult && refusal == ledgerpb.Refusal_REFUSAL_NONE)
+	if pending != nil && pending == j.commit {
 		pending.replicas = nil
 		j.retry.recordFailure(c.now)
 	}
@@ -57,10 +67,10 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 
 // ApplyRefusal is ApplyResult for a report that the planner has refused.
 func (c *Cell) ApplyRefusal(now int64, number uint64, refusal ledgerpb.Refusal) bool {
-	if number != c.inventory.reportNumber {
-		return c.ApplyResult(now, number) || c.applyUnpackingRefusal(number, refusal)
-	}
 	c.now = max(c.now, now)
+	if number != c.inventory.reportNumber {
+		return c.completeReport(number, refusal) || c.applyUnpackingRefusal(number, refusal)
+	}
 	c.completeInventoryPart(false)
 	return true
 }
@@ -69,7 +79,6 @@ func (c *Cell) reportCommit(j *job) {
 	if !c.isSynchronized || !c.isDue(j, j.report.expiresAt) {
 		return
 	}
-	delete(c.reporters, j.report.number)
 	pending := j.commit
 	var checkpoint *ledgerpb.Checkpoint
 	if pending.content != nil && (j.exit == nil || j.exit.Result != nil) {
@@ -92,6 +101,12 @@ func (c *Cell) reportCommit(j *job) {
 		}
 		report.Kind = &ledgerpb.Report_Checkpoint{Checkpoint: request}
 	}
+	c.sendPendingReport(j, report, pending)
+}
+
+// sendPendingReport sends report, for the commit pending, as the job's pendingReport.
+func (c *Cell) sendPendingReport(j *job, report *ledgerpb.Report, pending *commit) {
+	delete(c.reporters, j.report.number)
 	j.report = pendingReport{number: c.sendReport(report), expiresAt: c.now + reportTimeout, commit: pending}
 	c.reporters[j.report.number] = j
 	j.wakeBy(j.report.expiresAt)

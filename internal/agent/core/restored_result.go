@@ -11,17 +11,20 @@ const (
 	resultFetchDelay = 1_000
 )
 
-// hasFencedResult reports whether a restore has fenced a program that had exited, and the inventory waits for the capture of its result.
+// hasFencedResult reports whether the job has exited under a fenced epoch, and its task or a restore's inventory waits for the capture of its result.
 func (c *Cell) hasFencedResult(j *job) bool {
-	return c.inventory.state == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE && j.phase == phaseExited && !c.isCurrent(j) &&
-		j.commit != nil && !j.commit.isCaptured && j.origin.Spec.Exec != nil && j.hasEnded && j.retry.failureCount == 0
+	if j.phase != phaseExited || c.isCurrent(j) || j.commit.isCaptured {
+		return false
+	}
+	return c.keepsResult(j) ||
+		c.inventory.state == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE && j.origin.Spec.Exec != nil && j.hasEnded && j.retry.failureCount == 0
 }
 
 // captureFencedResult begins that capture, for which the schedule may have neither the task nor its object.
 func (c *Cell) captureFencedResult(j *job) {
 	c.updateDemand(j)
 	o := c.getObject(j.id)
-	if j.operation != nil || o.isDeleting() {
+	if j.operation != nil || o.isDeleting() || !c.isDue(j, j.retry.retryAt) {
 		return
 	}
 	o.markStored()

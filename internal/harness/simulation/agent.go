@@ -165,7 +165,11 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 		if result.Refusal == ledgerpb.Refusal_REFUSAL_STALE_EPOCH {
 			a.fleet.counters["stale reports refused"]++
 		}
-		a.core.ApplyResult(a.getTime(), result.Number)
+		if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+			a.core.ApplyResult(a.getTime(), result.Number)
+		} else {
+			a.core.ApplyRefusal(a.getTime(), result.Number, result.Refusal)
+		}
 	}
 }
 

@@ -124,6 +124,9 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 	case core.OperationStart:
 		return a.startJob(operation)
 	case core.OperationCapture:
+		if operation.Original != nil {
+			return a.copyResult(operation)
+		}
 		return a.captureJob(operation)
 	case core.OperationStop:
 		if checker := a.cell.shard.contention; checker != nil && a.jobs[id] != nil {

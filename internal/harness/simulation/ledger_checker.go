@@ -255,6 +255,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkPipeline(old, task)
 		l.checkPoints(old, task)
 		l.checkResult(old, task)
+		l.checkCollection(old, task)
 		l.checkCheckpoint(old, task)
 	}
 	if l.contention != nil {

@@ -18,7 +18,7 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	if task.PendingStop != nil && old.GetPendingStop() == nil {
 		l.cluster.counters["stops that await their cell"]++
 	}
-	if !old.GetHasJobEnded() {
+	if !old.GetHasJobEnded() || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
 		return
 	}
 	l.cluster.counters["revisions after a job's end"]++

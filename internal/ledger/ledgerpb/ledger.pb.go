@@ -1110,6 +1110,8 @@ type Input struct {
 	// In place of artifact, a request ID of the same tenant.
 	Task string    `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
 	Form InputForm `protobuf:"varint,5,opt,name=form,proto3,enum=umbra.ledger.InputForm" json:"form,omitempty"`
+	// Its part of Spec.unpacked_bytes at the submission. 0 before version 4 of the directory.
+	UnpackedBytes int64 `protobuf:"varint,300,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	// The Object.digest that artifact had at the submission. Empty before version 3 of the directory.
 	Digest string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The ledger id of task, and so of its object, on the same shard.
@@ -1181,6 +1183,13 @@ func (x *Input) GetForm() InputForm {
 		return x.Form
 	}
 	return InputForm_INPUT_FORM_AS_STORED
+}
+
+func (x *Input) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
 }
 
 func (x *Input) GetDigest() string {
@@ -1423,7 +1432,9 @@ type Task struct {
 	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// Nil if the job has never had a recovery point, nor an interval for one.
 	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Read it with ledger.GetFencedInstance.
+	FencedInstance *FencedInstance `protobuf:"bytes,300,opt,name=fenced_instance,json=fencedInstance,proto3" json:"fenced_instance,omitempty"`
+	Usage          *Usage          `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// What a save would store by the last measurement of an agent, with a margin; 0 before the first. See ledger.EstimateStateBytes.
 	MeasuredStateBytes int64    `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
 	Verdict            *Verdict `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1702,6 +1713,13 @@ func (x *Task) GetEngineFault() *EngineFault {
 func (x *Task) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Task) GetFencedInstance() *FencedInstance {
+	if x != nil {
+		return x.FencedInstance
 	}
 	return nil
 }
@@ -3250,6 +3268,8 @@ type Cell struct {
 	Platform string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
 	Agent    *Agent                 `protobuf:"bytes,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	Liveness Liveness               `protobuf:"varint,4,opt,name=liveness,proto3,enum=umbra.ledger.Liveness" json:"liveness,omitempty"`
+	// The unreachable cell has been silent for so long that its copies are replaced. Its jobs are not fenced.
+	AreCopiesExpired bool `protobuf:"varint,300,opt,name=are_copies_expired,json=areCopiesExpired,proto3" json:"are_copies_expired,omitempty"`
 	// Increases when the cell returns with another disk. Copies of an earlier
 	// incarnation do not count.
 	Incarnation uint64     `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -3335,6 +3355,13 @@ func (x *Cell) GetLiveness() Liveness {
 		return x.Liveness
 	}
 	return Liveness_LIVENESS_LOST
+}
+
+func (x *Cell) GetAreCopiesExpired() bool {
+	if x != nil {
+		return x.AreCopiesExpired
+	}
+	return false
 }
 
 func (x *Cell) GetIncarnation() uint64 {
@@ -4543,7 +4570,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4636,14 +4663,15 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Ciphertext\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xc8\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf0\x01\n" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04task\x18\x04 \x01(\tR\x04task\x12+\n" +
-	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12\x16\n" +
+	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12&\n" +
+	"\x0eunpacked_bytes\x18\xac\x02 \x01(\x03R\runpackedBytes\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x17\n" +
 	"\atask_id\x18< \x01(\x04R\x06taskId\"o\n" +
 	"\x05Usage\x12\x19\n" +
@@ -4659,7 +4687,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x90\x0f\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xd8\x0f\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4700,7 +4728,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rstorage_cells\x18# \x03(\tR\fstorageCells\x12/\n" +
 	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
-	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12)\n" +
+	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12F\n" +
+	"\x0ffenced_instance\x18\xac\x02 \x01(\v2\x1c.umbra.ledger.FencedInstanceR\x0efencedInstance\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
@@ -4865,12 +4894,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
 	"\bhad_copy\x18? \x01(\bR\ahadCopy\x12?\n" +
-	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\"\x95\x06\n" +
+	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\"\xc4\x06\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
 	"\x05agent\x18\x03 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x122\n" +
-	"\bliveness\x18\x04 \x01(\x0e2\x16.umbra.ledger.LivenessR\bliveness\x12 \n" +
+	"\bliveness\x18\x04 \x01(\x0e2\x16.umbra.ledger.LivenessR\bliveness\x12-\n" +
+	"\x12are_copies_expired\x18\xac\x02 \x01(\bR\x10areCopiesExpired\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x125\n" +
 	"\ttelemetry\x18\a \x01(\v2\x17.umbra.ledger.TelemetryR\ttelemetry\x12/\n" +
@@ -5087,15 +5117,16 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
 	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
 	(*Segment)(nil),           // 48: umbra.ledger.Segment
-	(Phase)(0),                // 49: umbra.ledger.Phase
-	(*Eviction)(nil),          // 50: umbra.ledger.Eviction
-	(Rank)(0),                 // 51: umbra.ledger.Rank
-	(*Lease)(nil),             // 52: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 53: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 54: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 55: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 56: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 57: umbra.v1.Output
+	(*FencedInstance)(nil),    // 49: umbra.ledger.FencedInstance
+	(Phase)(0),                // 50: umbra.ledger.Phase
+	(*Eviction)(nil),          // 51: umbra.ledger.Eviction
+	(Rank)(0),                 // 52: umbra.ledger.Rank
+	(*Lease)(nil),             // 53: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 54: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 55: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 56: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 57: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 58: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -5130,54 +5161,55 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	20, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
 	17, // 30: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
 	16, // 31: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	12, // 32: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	14, // 33: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	13, // 34: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 35: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
-	49, // 36: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	50, // 37: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	51, // 38: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	52, // 39: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	24, // 40: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 41: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	53, // 42: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	54, // 43: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	55, // 44: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 45: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 46: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	56, // 47: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 48: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 49: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	57, // 50: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	48, // 51: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	54, // 52: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 53: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 54: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 55: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 56: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 57: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 58: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 59: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 60: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 61: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 62: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 63: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 64: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 65: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 66: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 67: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 68: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 69: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 70: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	37, // 71: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 72: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	36, // 73: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 74: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	49, // 32: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	12, // 33: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	14, // 34: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	13, // 35: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	21, // 36: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
+	50, // 37: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	51, // 38: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	52, // 39: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	53, // 40: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	24, // 41: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 42: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	54, // 43: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	55, // 44: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	56, // 45: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 46: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 47: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	57, // 48: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 49: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 50: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	58, // 51: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	48, // 52: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	55, // 53: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 54: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 55: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 56: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 57: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 58: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 59: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 60: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 61: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 62: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	37, // 63: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 64: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 65: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 66: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 67: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 68: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 69: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	35, // 70: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 71: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	37, // 72: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 73: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	36, // 74: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 75: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5185,6 +5217,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}

@@ -895,6 +895,13 @@ func (m *Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpackedBytes))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TaskId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskId))
 		i--
@@ -1118,6 +1125,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedInstance != nil {
+		size, err := m.FencedInstance.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.MeasuredStateBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredStateBytes))
@@ -2820,6 +2839,18 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AreCopiesExpired {
+		i--
+		if m.AreCopiesExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DrainsForMaintenance {
 		i--
 		if m.DrainsForMaintenance {
@@ -4243,6 +4274,9 @@ func (m *Input) SizeVT() (n int) {
 	if m.TaskId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TaskId))
 	}
+	if m.UnpackedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpackedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4481,6 +4515,10 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.MeasuredStateBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeasuredStateBytes))
+	}
+	if m.FencedInstance != nil {
+		l = m.FencedInstance.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5060,6 +5098,9 @@ func (m *Cell) SizeVT() (n int) {
 		}
 	}
 	if m.DrainsForMaintenance {
+		n += 3
+	}
+	if m.AreCopiesExpired {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7932,6 +7973,25 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpackedBytes", wireType)
+			}
+			m.UnpackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpackedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9595,6 +9655,42 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedInstance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FencedInstance == nil {
+				m.FencedInstance = &FencedInstance{}
+			}
+			if err := m.FencedInstance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13318,6 +13414,26 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DrainsForMaintenance = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreCopiesExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreCopiesExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

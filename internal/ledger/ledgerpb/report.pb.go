@@ -179,6 +179,7 @@ type Report struct {
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
+	//	*Report_MissingResult
 	//	*Report_Stop
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -355,6 +356,15 @@ func (x *Report) GetJobEnd() *JobEndReport {
 	return nil
 }
 
+func (x *Report) GetMissingResult() *MissingResultReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_MissingResult); ok {
+			return x.MissingResult
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetStop() *StopReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_Stop); ok {
@@ -424,6 +434,10 @@ type Report_JobEnd struct {
 	JobEnd *JobEndReport `protobuf:"bytes,110,opt,name=job_end,json=jobEnd,proto3,oneof"`
 }
 
+type Report_MissingResult struct {
+	MissingResult *MissingResultReport `protobuf:"bytes,300,opt,name=missing_result,json=missingResult,proto3,oneof"`
+}
+
 type Report_Stop struct {
 	Stop *StopReport `protobuf:"bytes,111,opt,name=stop,proto3,oneof"`
 }
@@ -455,6 +469,8 @@ func (*Report_RestoreWait) isReport_Kind() {}
 func (*Report_MoveProgress) isReport_Kind() {}
 
 func (*Report_JobEnd) isReport_Kind() {}
+
+func (*Report_MissingResult) isReport_Kind() {}
 
 func (*Report_Stop) isReport_Kind() {}
 
@@ -2071,7 +2087,7 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\"\xca\x01\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xca\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -2080,7 +2096,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x80\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2099,7 +2115,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
-	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12.\n" +
+	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12K\n" +
+	"\x0emissing_result\x18\xac\x02 \x01(\v2!.umbra.ledger.MissingResultReportH\x00R\rmissingResult\x12.\n" +
 	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stopB\x06\n" +
 	"\x04kind\"B\n" +
 	"\fJobEndReport\x122\n" +
@@ -2273,16 +2290,17 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*ListedVersions)(nil),       // 24: umbra.ledger.ListedVersions
 	(*ListedVersion)(nil),        // 25: umbra.ledger.ListedVersion
 	(*Agent)(nil),                // 26: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 27: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 28: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 29: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 30: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 31: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 32: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 33: umbra.ledger.Amendment
-	(*Content)(nil),              // 34: umbra.ledger.Content
-	(*Decision)(nil),             // 35: umbra.ledger.Decision
-	(*Replica)(nil),              // 36: umbra.ledger.Replica
+	(*MissingResultReport)(nil),  // 27: umbra.ledger.MissingResultReport
+	(*Checkpoint)(nil),           // 28: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 29: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 30: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 31: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 32: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 33: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 34: umbra.ledger.Amendment
+	(*Content)(nil),              // 35: umbra.ledger.Content
+	(*Decision)(nil),             // 36: umbra.ledger.Decision
+	(*Replica)(nil),              // 37: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	26, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -2301,48 +2319,49 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	5,  // 13: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
 	14, // 14: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
 	3,  // 15: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	4,  // 16: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	1,  // 17: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 18: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 19: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 20: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 22: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 23: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	27, // 24: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	11, // 25: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	28, // 26: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 27: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	27, // 28: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	11, // 29: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	29, // 30: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	28, // 31: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 32: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 33: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	22, // 34: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	30, // 35: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	20, // 36: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	31, // 37: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	19, // 38: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	32, // 39: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	33, // 40: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	22, // 41: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	34, // 42: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	33, // 43: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	35, // 44: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	20, // 45: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	27, // 46: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 47: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	25, // 48: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	32, // 49: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	27, // 50: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 51: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	36, // 52: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	27, // 16: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	4,  // 17: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	1,  // 18: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 19: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 20: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 22: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 23: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 24: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	28, // 25: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	11, // 26: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	29, // 27: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 28: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	28, // 29: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	11, // 30: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	30, // 31: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	29, // 32: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 33: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 34: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	22, // 35: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	31, // 36: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	20, // 37: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	32, // 38: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	19, // 39: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	33, // 40: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	34, // 41: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	22, // 42: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	35, // 43: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	34, // 44: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	36, // 45: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	20, // 46: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	28, // 47: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 48: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	25, // 49: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	33, // 50: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	28, // 51: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // 52: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	37, // 53: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2350,6 +2369,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 	if File_ledger_ledgerpb_report_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_ledger_proto_init()
 	file_ledger_ledgerpb_report_proto_msgTypes[2].OneofWrappers = []any{
 		(*Report_Progress)(nil),
@@ -2366,6 +2386,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
+		(*Report_MissingResult)(nil),
 		(*Report_Stop)(nil),
 	}
 	type x struct{}

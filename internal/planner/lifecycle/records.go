@@ -47,7 +47,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells
 	next.EngineFault = task.EngineFault
-	next.Recovery = task.Recovery
+	next.Recovery, next.FencedInstance = task.Recovery, task.FencedInstance
 	next.NeededBy = task.NeededBy
 	next.RequeueCount = task.RequeueCount
 	next.RequeuedAt = task.RequeuedAt
@@ -62,7 +62,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 // CopyCell returns a shallow copy of cell.
 func CopyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 	return &ledgerpb.Cell{
-		Name: cell.Name, Platform: cell.Platform, Agent: cell.Agent, Liveness: cell.Liveness,
+		Name: cell.Name, Platform: cell.Platform, Agent: cell.Agent, Liveness: cell.Liveness, AreCopiesExpired: cell.AreCopiesExpired,
 		Incarnation: cell.Incarnation, Draining: cell.Draining, Telemetry: cell.Telemetry,
 		Limits: cell.Limits, TelemetryStale: cell.TelemetryStale, Deleted: cell.Deleted,
 		Reconciliation: cell.Reconciliation, Quarantine: cell.Quarantine,
@@ -79,7 +79,8 @@ func IsConnected(state *ledger.State, cellName string) bool {
 // HasAvailabilityChanged reports whether cell differs from old, which may be nil, in what it can run or store.
 func HasAvailabilityChanged(old, cell *ledgerpb.Cell) bool {
 	return ledger.MustMoveJobs(cell) != ledger.MustMoveJobs(old) || ledger.IsEvacuating(cell) != ledger.IsEvacuating(old) ||
-		ledger.IsQuarantined(cell) != ledger.IsQuarantined(old) || cell.Liveness != old.GetLiveness() || cell.Incarnation != old.GetIncarnation()
+		ledger.IsQuarantined(cell) != ledger.IsQuarantined(old) || cell.Liveness != old.GetLiveness() ||
+		cell.AreCopiesExpired != old.GetAreCopiesExpired() || cell.Incarnation != old.GetIncarnation()
 }
 
 // CompareBools orders false before true.

@@ -43,6 +43,7 @@ func WithdrawReservation(now int64, task *ledgerpb.Task) {
 // ReleaseCell makes task, a new record, pending without a cell, and fences its instance if it has one.
 func ReleaseCell(now int64, task *ledgerpb.Task) {
 	if ledger.IsStarted(task) {
+		task.FencedInstance = DescribeFence(now, task)
 		FenceInstance(now, task)
 	}
 	task.Status = ledgerpb.Status_STATUS_PENDING

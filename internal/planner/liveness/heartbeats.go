@@ -16,8 +16,6 @@ const (
 	unreachableTimeout = 3_000
 	// DefaultCellTimeout fences one silent cell of a reachable platform.
 	DefaultCellTimeout = 8_000
-	// DefaultPlatformTimeout fences a platform whose cells are all silent.
-	DefaultPlatformTimeout = 15 * 60_000
 	// sharedOutageFactor lengthens the timeouts while many cells are silent together,
 	// because the servers or their network are then the more likely cause.
 	sharedOutageFactor = 4

@@ -13,10 +13,21 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// RegisterAgent connects a cell. An agent that only reconnects commits nothing.
+// RegisterAgent connects a cell, and has the tasks that wait collect the results that it has retained.
+func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+	result := m.connectCell(now, registration)
+	if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+		for _, instance := range registration.Retained {
+			m.CollectResult(now, registration.Cell, instance)
+		}
+	}
+	return result
+}
+
+// connectCell commits a registration. An agent that only reconnects commits nothing.
 // One that has restarted gets a new epoch for each instance that it has lost,
 // so it needs no durable record of which epochs it has started.
-func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
 	// The agent would ignore every schedule. Making it accept one would delete the data of its own cluster.
 	if registration.ScheduleSequence > m.state.Sequence() && !m.state.IsReconciling() {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the agent of cell %q has seen sequence=%d, and the shard is at %d; "+
@@ -89,13 +100,13 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 	var tasks []*ledgerpb.Task
 	for old := range cell.StartedTasks {
 		isRetained := slices.ContainsFunc(registration.Retained, func(instance *ledgerpb.Instance) bool {
-			return instance.TaskId == old.Id && instance.Epoch == old.Epoch
+			return instance.TaskId == old.Id && (instance.Epoch == old.Epoch || ledger.MayCollect(old, cell.Name, instance.Epoch))
 		})
 		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
 			// Another task may have taken the memory that a job has released at its end or its eviction.
 			hasReleasedMemory := ledger.IsEvicted(task) || task.HasJobEnded && task.Spec.MemoryBytes > 0
-			if !hasReleasedMemory && canRunJob(registration.Agent, task.Spec) {
+			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec) {
 				lifecycle.FenceInstance(now, task)
 			} else {
 				lifecycle.ReleaseCell(now, task)

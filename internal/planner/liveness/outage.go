@@ -13,6 +13,10 @@ import (
 
 // Times, in milliseconds.
 const (
+	// DefaultPlatformTimeout fences a platform whose cells are all silent. It is three orbits of 100 minutes.
+	DefaultPlatformTimeout = 300 * 60_000
+	// CopyTimeout is the silence after which the copies on such a platform are replaced, even if it is not fenced.
+	CopyTimeout = 15 * 60_000
 	// recoveryMargin is the least slack with which a job leaves an unreachable platform to keep its deadline.
 	recoveryMargin = 10_000
 	// recoveryRetryDelay separates two searches for a job that no other cell could take.
@@ -33,13 +37,17 @@ func compareRecoveries(a, b recovery) int {
 // during which jobs keep running. Before the timeout it fences only the jobs that
 // can still finish elsewhere from their checkpoint, but soon cannot.
 func (m *Monitor) recoverUnreachableCell(now int64, cell *ledger.Cell) {
-	timeout := cmp.Or(m.state.Policy().PlatformTimeout, DefaultPlatformTimeout)
+	factor := int64(1)
 	if m.isMajorityUnreachable {
-		timeout *= sharedOutageFactor
+		factor = sharedOutageFactor
 	}
 	switch heartbeatAge := m.getHeartbeatAge(now, cell); {
-	case heartbeatAge >= timeout:
+	case heartbeatAge >= factor*cmp.Or(m.state.Policy().PlatformTimeout, DefaultPlatformTimeout), cell.Record.AreCopiesExpired && ledger.IsLeavingService(cell.Record):
 		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
+	case heartbeatAge >= factor*CopyTimeout && !cell.Record.AreCopiesExpired:
+		record := lifecycle.CopyCell(cell.Record)
+		record.AreCopiesExpired = true
+		m.committer.CommitCell(now, record)
 	case heartbeatAge >= m.getCellTimeout() && !m.isMajorityUnreachable:
 		m.recoverDueTasks(now, cell)
 	}
@@ -53,7 +61,12 @@ func (m *Monitor) ExplainUnreachableCell(now int64, task *ledgerpb.Task) {
 	decision.WindowStart = committed.WindowStart
 	decision.WindowEnd = committed.WindowEnd
 	decision.WindowReserved = committed.WindowReserved
-	if platform := m.state.Cell(task.Cell).Record.Platform; !m.links[platform].isReachable {
+	m.nameSilentPlatform(decision)
+}
+
+// nameSilentPlatform completes a new decision whose cell is unreachable.
+func (m *Monitor) nameSilentPlatform(decision *ledgerpb.Decision) {
+	if platform := m.state.Cell(decision.Cell).Record.Platform; !m.links[platform].isReachable {
 		decision.SilentPlatform = platform
 	}
 }
@@ -86,7 +99,7 @@ func (m *Monitor) recoverDueTasks(now int64, cell *ledger.Cell) {
 // recoverTask fences task, which may be nil, if it runs on source, is in its recovery window and
 // fits elsewhere. It returns when to try again, or timeline.Forever.
 func (m *Monitor) recoverTask(now int64, task *ledgerpb.Task, source *ledger.Cell) int64 {
-	if !ledger.IsStarted(task) || task.Cell != source.Name {
+	if !ledger.IsStarted(task) || task.Cell != source.Name || ledger.HasJobExited(task) {
 		return timeline.Forever
 	}
 	switch start, end := m.computeRecoveryWindow(task); {

@@ -61,6 +61,8 @@ type failureSeries struct {
 	firstAt, lastAt int64
 	// distinctPeers holds the peers or tenants of the failures, at most as many as the activity requires.
 	distinctPeers []string
+	// hasNeighbor is set once a copy has failed within the cell's platform, which no crosslink explains.
+	hasNeighbor bool
 }
 
 // cellHealth follows the cells that send heartbeats but may not work.
@@ -137,8 +139,9 @@ func (m *Monitor) recordFailure(now int64, cellName string, failed activity, pee
 	if len(series.distinctPeers) < failed.countRequiredPeers() && !slices.Contains(series.distinctPeers, peer) {
 		series.distinctPeers = append(series.distinctPeers, peer)
 	}
+	series.hasNeighbor = series.hasNeighbor || failed != activityJob && m.replicas.FindPlatformOf(peer) == m.replicas.FindPlatformOf(cellName)
 	m.health.series[key] = series
-	if series.count < MinSeriesLength || len(series.distinctPeers) < failed.countRequiredPeers() ||
+	if series.count < MinSeriesLength || failed != activityJob && !series.hasNeighbor || len(series.distinctPeers) < failed.countRequiredPeers() ||
 		m.GetLastHeartbeat(cellName)-series.firstAt < minSeriesDuration || !m.isMinority(m.health.quarantinedCells.Len()+1) {
 		return
 	}
@@ -238,15 +241,22 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 
 // abandonBlockedJob requeues a task that cannot commit on its quarantined cell, once it has waited for as long
 // as its unsaved work would take to repeat, or sooner if the restart could not otherwise meet its deadline.
+// A result is given up only for an instance that can start at once.
 func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
 	wait := int64(maxQuarantineWait)
 	if start, end := m.computeRecoveryWindow(task); now <= end {
 		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / task.Spec.Power
 		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
 	}
-	if now-quarantine.StartedAt >= wait {
+	if now-quarantine.StartedAt >= wait && (!ledger.HasJobExited(task) || m.canRestartElsewhere(now, task, task.Cell)) {
 		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
 	}
+}
+
+// canRestartElsewhere reports whether a cell other than the named one could now start the task from its checkpoint, and finish it in time.
+func (m *Monitor) canRestartElsewhere(now int64, task *ledgerpb.Task, cellName string) bool {
+	target, found := m.placer.FindPlacement(now, task, computeRecoveryWork(task), now, nil, func(cell *ledger.Cell) bool { return cell.Name == cellName })
+	return found && lifecycle.IsImmediate(now, target.Profile[0].Start)
 }
 
 // isFencedForDisk reports whether heartbeats must not bring the cell back, because its disk is still faulty.

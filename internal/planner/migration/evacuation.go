@@ -23,6 +23,7 @@ const signalledTransferFactor = 3
 // evacuateCell re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	m.expediteMoves(now, cell)
+	m.watchCrosslink(now, cell)
 	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
 		return
 	}
@@ -73,7 +74,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			return
 		}
 		var displaced []*ledgerpb.Task
-		if !found {
+		if !found && len(m.listBackplaneReceivers(now, task)) == 0 {
 			target, displaced, found = m.placer.FindOverrunPlacement(now, task)
 		}
 		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
@@ -160,8 +161,9 @@ func (m *Manager) findWindowOnHolder(now int64, task *ledgerpb.Task, maxWait int
 	if task.Recovery.GetLocalInterval() == 0 {
 		return lifecycle.Placement{}, false
 	}
+	isOutOfReach := m.newReachCheck(now, task)
 	holders := slices.DeleteFunc(slices.Clone(ledger.FindOffCellCheckpoint(task).GetHolders()), func(name string) bool {
-		return name == task.Cell || !m.isHolder(task, name) || !m.mayShortenChain(task, name) || m.replicas.IsPenalized(now, name)
+		return isOutOfReach(name) || !m.isHolder(task, name) || !m.mayShortenChain(task, name) || m.replicas.IsPenalized(now, name)
 	})
 	if len(holders) == 0 {
 		return lifecycle.Placement{}, false
@@ -183,7 +185,8 @@ func computeTargetWork(now int64, task *ledgerpb.Task) (remainingWork, paddedWor
 func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline Pipeline) (lifecycle.Placement, bool) {
 	source := m.state.Cell(task.Cell).Record
 	replicaCells := m.listReplicaCells(task)
-	isUnusable := func(cell *ledger.Cell) bool { return cell.Record.Name == source.Name }
+	isOutOfReach := m.newReachCheck(now, task)
+	isUnusable := func(cell *ledger.Cell) bool { return isOutOfReach(cell.Name) }
 	isPenalized := func(cell *ledger.Cell) bool {
 		return isUnusable(cell) || m.replicas.IsPenalized(now, cell.Name) || lifecycle.HasRecentlyFailedOn(now, task, cell.Name)
 	}

@@ -43,6 +43,9 @@ type Manager struct {
 	targetRetryTimes map[uint64]map[string]int64
 	// cellsLackingHolder holds, by id, the cell of each task that no cell with a copy could take in their present evacuation. It is local to a term too.
 	cellsLackingHolder map[uint64]string
+	// crosslinkWatches is by cell, and crosslinkRetryTimes by platform. Both are local to a term.
+	crosslinkWatches    map[string]crosslinkWatch
+	crosslinkRetryTimes map[string]int64
 }
 
 // NewManager returns a manager that has observed no record.
@@ -50,7 +53,7 @@ func NewManager(state *ledger.State, committer *commit.Committer, placer Placer,
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
 		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
-		targetRetryTimes: map[uint64]map[string]int64{},
+		targetRetryTimes: map[uint64]map[string]int64{}, crosslinkWatches: map[string]crosslinkWatch{}, crosslinkRetryTimes: map[string]int64{},
 	}
 }
 
@@ -86,6 +89,7 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 		m.evacuationQueue.Push(cell.Name)
 	} else {
 		m.evacuatingCells.Delete(cell.Name)
+		delete(m.crosslinkWatches, cell.Name)
 		maps.DeleteFunc(m.cellsLackingHolder, func(_ uint64, name string) bool { return name == cell.Name })
 	}
 	m.isMovePassDue = true
@@ -96,6 +100,8 @@ func (m *Manager) BecomeLeader() {
 	clear(m.moveRetryTimes)
 	clear(m.targetRetryTimes)
 	clear(m.cellsLackingHolder)
+	clear(m.crosslinkWatches)
+	clear(m.crosslinkRetryTimes)
 }
 
 // GetRetryTime returns the time before which the task with the given id does not try to move.

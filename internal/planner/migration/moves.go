@@ -88,7 +88,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	if ledger.NeedsObject(task.Spec) {
 		object := m.replicas.IncludeObject(transaction, task)
 		move.SharesStorage = m.mustShareStorage(now, object, task)
-		if !m.chooseChain(now, object, task) {
+		if !m.chooseBackplaneChain(now, object, task) && !m.chooseChain(now, object, task) {
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
@@ -269,10 +269,7 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 	if task.Move == nil || task.Move.Attempt != report.MoveAttempt {
 		return &ledgerpb.Result{}
 	}
-	// The fault may be that of a member that forwarded the data.
-	for _, name := range task.Move.Chain[:slices.Index(task.Move.Chain, report.FailedCell)+1] {
-		m.replicas.PenalizeCell(now, name)
-	}
+	m.recordChainFailure(now, task, report.FailedCell)
 	if len(task.Spec.Inputs) > 0 && report.FailedCell == task.Move.Target {
 		if m.targetRetryTimes[task.Id] == nil {
 			m.targetRetryTimes[task.Id] = map[string]int64{}

@@ -148,18 +148,3 @@ func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cel
 	// A single checkpoint is best taken half way.
 	return max(interval, min(spec.Duration/2, lifecycle.ComputeDirtyBytes(spec)*1000/max(rate, guaranteedRate, 1)))
 }
-
-// EstimateStagingTime returns the milliseconds that cell needs to receive the
-// task's inputs and checkpoint before a new instance can start there.
-func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {
-	name := cell.Name
-	if ledger.IsStarted(task) && task.Cell == name {
-		return 0
-	}
-	byteCount, readyAt := m.inputLocations.measureMissingInputs(task, name)
-	resumePoint := ledger.GetResumePoint(task)
-	if content := resumePoint.GetContent(); ledger.HasData(content) && ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), name) != resumePoint {
-		byteCount += lifecycle.GetContentBytes(content)
-	}
-	return max(0, readyAt-m.state.Time()) + m.EstimateTransferTime(name, byteCount)
-}

@@ -102,6 +102,7 @@ func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.
 		m.repairs.schedule(object.Id, 0)
 		return nil
 	}
+	m.recordLinkSuccess(holders)
 	object.Content = content
 	object.ReservedBytes = max(object.ReservedBytes, lifecycle.GetContentBytes(content))
 	return holders
@@ -109,8 +110,13 @@ func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.
 
 // CompleteTransaction adds the object changes that the transaction's task
 // changes imply: a new instance needs replicas, and a finished task keeps only its result.
+// It also drops the fields that a cell's return or a task's next instance has made void.
 func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
+	for _, cell := range transaction.Cells {
+		cell.AreCopiesExpired = cell.AreCopiesExpired && cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE
+	}
 	for _, task := range transaction.Tasks {
+		task.FencedInstance = ledger.GetFencedInstance(task)
 		if task.Spec == nil || !ledger.NeedsObject(task.Spec) {
 			continue
 		}
@@ -221,6 +227,12 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 		return
 	}
 	old := m.state.Task(task.Id)
+	if ledger.IsCollecting(old) { // That instance writes no logs, and its result has those of the fenced one.
+		if ledger.IsFinished(task) && ledger.IsNewCheckpoint(old, task) {
+			removeUnsavedLogs(m.IncludeObject(transaction, task), old.FencedInstance.Epoch)
+		}
+		return
+	}
 	hasEnded := ledger.IsStarted(old) && (!ledger.IsStarted(task) || task.Epoch != old.Epoch)
 	// A recovery point ends with its task, so it saves the logs only for an instance that restores them at once.
 	isRestored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0
@@ -230,4 +242,9 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 		return
 	}
 	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)
+}
+
+// removeUnsavedLogs releases the logs of epoch from object, a mutable record, once a version includes them.
+func removeUnsavedLogs(object *ledgerpb.Object, epoch uint64) {
+	object.UnsavedLogs = slices.DeleteFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == epoch })
 }

@@ -47,8 +47,7 @@ func (m *Manager) releaseHandoffLogs(transaction *ledgerpb.Transaction, task *le
 	old := m.state.Task(task.Id)
 	for _, point := range ledger.GetPoints(old) {
 		if point.IsHandoff && ledger.IsNewCheckpoint(old, task) {
-			object := m.IncludeObject(transaction, task)
-			object.UnsavedLogs = slices.DeleteFunc(object.UnsavedLogs, func(logs *ledgerpb.UnsavedLogs) bool { return logs.Epoch == point.Content.Epoch })
+			removeUnsavedLogs(m.IncludeObject(transaction, task), point.Content.Epoch)
 		}
 	}
 }

@@ -33,20 +33,18 @@ func (m *Manager) editObject(now int64, task *ledgerpb.Task) *ledgerpb.Object {
 }
 
 // CanRestore reports whether cell can take the data of a new instance of the task now, if it has the storage.
-func (m *Manager) CanRestore(task *ledgerpb.Task, cell *ledger.Cell) bool {
+func (m *Manager) CanRestore(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
 	if !ledger.NeedsObject(task.Spec) || task.Cell == cell.Name && ledger.IsStarted(task) {
 		return true
+	}
+	if m.isBlockedByIsolation(now, task, cell) {
+		return false
 	}
 	object := m.state.Object(task.Id)
 	if points := ledger.GetPoints(task); len(points) > 0 && !ledger.IsStarted(task) {
 		return !m.state.IsReconciling() && m.isPointAvailable(object, points[len(points)-1])
 	}
 	return !m.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || m.hasConnectedHolder(object))
-}
-
-// CanAcknowledge reports whether enough cells could now receive a version from source.
-func (m *Manager) CanAcknowledge(now int64, source *ledger.Cell) bool {
-	return m.hasSufficientHolders(source, func(other *ledger.Cell) bool { return CanTakeCopy(now, other) })
 }
 
 // hasSufficientHolders reports whether source and the durable cells that isUsable accepts could make a version durable.
@@ -114,7 +112,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	firstIndex := m.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
-		cost := m.computePlatformCost(platform, task, holders)
+		cost := m.computePlatformCost(now, platform, task, holders)
 		if best != nil && cost >= bestCost {
 			continue
 		}
@@ -167,13 +165,17 @@ const (
 	// costPenalized counts for each millisecond of penalty that is left. When every cell has
 	// one, they are thus tried in turn, and a faulty cell cannot keep out one that was blamed with it.
 	costPenalized
-	costNoDiversity = costPenalized * (penaltyDuration + 2)
+	costIsolatedPlatform = costPenalized * (penaltyDuration + 2)
+	costNoDiversity      = 2 * costIsolatedPlatform
 )
 
-func (m *Manager) computePlatformCost(platform *Platform, task *ledgerpb.Task, holders []string) int {
+func (m *Manager) computePlatformCost(now int64, platform *Platform, task *ledgerpb.Task, holders []string) int {
 	cost := 0
 	if m.evacuatingCellCount > 0 && slices.ContainsFunc(platform.Cells, HasJobsToEvacuate) {
 		cost += costEvacuatingPlatform
+	}
+	if platform.IsIsolated(now) && (len(holders) == 0 || m.FindPlatformOf(holders[0]) != platform) {
+		cost += costIsolatedPlatform
 	}
 	if len(holders) == 0 {
 		return cost

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 const (
@@ -12,8 +13,12 @@ const (
 	inputLocationPeriod = 600_000
 	maxInputLocations   = 64
 	maxPreferredCells   = 4
-	// A smaller artifact costs too little to influence a placement.
+	// A smaller input costs too little to influence a placement.
 	minLocatedBytes = 1 << 20
+	// A cell is expected to unpack unpackedBytesPerMillisecond. An entry counts as at least 4 KiB, so that is 10,000 files a second.
+	unpackedBytesPerMillisecond = 40_000
+	// copiedBytesPerMillisecond applies to an input of which the cell is a replica.
+	copiedBytesPerMillisecond = 100_000
 )
 
 // inputLocations estimates which cells have cached an artifact, from where its tasks have recently
@@ -55,7 +60,7 @@ func (l *inputLocations) observeTask(now int64, old, task *ledgerpb.Task) {
 		l.current, l.periodEnd = map[artifactKey][]inputLocation{}, now+inputLocationPeriod
 	}
 	for _, input := range task.Spec.Inputs {
-		if input.Artifact == "" || input.SizeBytes < minLocatedBytes {
+		if input.Artifact == "" || getStagedBytes(input) < minLocatedBytes {
 			continue
 		}
 		locations, location := l.findLocations(task.Tenant, input), inputLocation{task.Cell, task.WorkTime}
@@ -72,32 +77,74 @@ func findLocation(locations []inputLocation, cell string) int {
 	return slices.IndexFunc(locations, func(location inputLocation) bool { return location.cell == cell })
 }
 
-// measureMissingInputs returns the bytes of the task's inputs that cell lacks, and when it has the others.
-func (l *inputLocations) measureMissingInputs(task *ledgerpb.Task, cell string) (byteCount, readyAt int64) {
-	for _, input := range task.Spec.Inputs {
-		var locations []inputLocation
-		if input.Artifact != "" && input.SizeBytes >= minLocatedBytes {
-			locations = l.findLocations(task.Tenant, input)
-		}
-		if index := findLocation(locations, cell); index >= 0 {
-			readyAt = max(readyAt, locations[index].readyAt)
-		} else {
-			byteCount += input.SizeBytes
-		}
-	}
-	return byteCount, readyAt
+// getStagedBytes returns what a cell without the input must fetch and unpack.
+func getStagedBytes(input *ledgerpb.Input) int64 {
+	return input.GetSizeBytes() + input.GetUnpackedBytes()
 }
 
-// ListCellsWithInputs returns some cells that have probably cached the task's largest artifact.
+// inputCost is what a cell must do before it has a task's inputs.
+type inputCost struct {
+	fetchedBytes, copiedBytes, unpackedBytes int64
+	// readyAt is when the cell has those that it has cached, or is staging for another task.
+	readyAt int64
+}
+
+func (m *Manager) measureInputs(task *ledgerpb.Task, cellName string) (cost inputCost) {
+	for _, input := range task.Spec.Inputs {
+		isLocated := getStagedBytes(input) >= minLocatedBytes
+		var locations []inputLocation
+		if isLocated && input.Artifact != "" {
+			locations = m.inputLocations.findLocations(task.Tenant, input)
+		}
+		switch index := findLocation(locations, cellName); {
+		case index >= 0:
+			cost.readyAt = max(cost.readyAt, locations[index].readyAt)
+		case isLocated && m.state.HasCopy(ledger.FindReplica(m.state.Object(input.TaskId), cellName)):
+			cost.copiedBytes += input.SizeBytes
+		default:
+			cost.fetchedBytes += input.SizeBytes
+			cost.unpackedBytes += input.UnpackedBytes
+		}
+	}
+	return cost
+}
+
+// EstimateStagingTime returns the milliseconds that cell needs to receive the task's
+// checkpoint, and to receive and unpack its inputs, before a new instance can start there.
+func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {
+	transferTime, unpackingTime := m.EstimateStagingSteps(task, cell)
+	return transferTime + unpackingTime
+}
+
+// EstimateStagingSteps returns the two parts of EstimateStagingTime.
+func (m *Manager) EstimateStagingSteps(task *ledgerpb.Task, cell *ledger.Cell) (transferTime, unpackingTime int64) {
+	name := cell.Name
+	if ledger.IsStarted(task) && task.Cell == name {
+		return 0, 0
+	}
+	cost, resumePoint := m.measureInputs(task, name), ledger.GetResumePoint(task)
+	if content := resumePoint.GetContent(); ledger.HasData(content) && ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), name) != resumePoint {
+		cost.fetchedBytes += lifecycle.GetContentBytes(content)
+	}
+	copyTime := min(cost.copiedBytes/copiedBytesPerMillisecond, m.EstimateTransferTime(name, cost.copiedBytes))
+	return max(0, cost.readyAt-m.state.Time()) + m.EstimateTransferTime(name, cost.fetchedBytes) + copyTime, cost.unpackedBytes / unpackedBytesPerMillisecond
+}
+
+// ListCellsWithInputs returns some cells that hold the task's largest input, or have probably cached it.
 func (m *Manager) ListCellsWithInputs(task *ledgerpb.Task) (names []string) {
 	var largest *ledgerpb.Input
 	for _, input := range task.Spec.Inputs {
-		if input.Artifact != "" && input.SizeBytes >= max(minLocatedBytes, largest.GetSizeBytes()) {
+		if getStagedBytes(input) >= max(minLocatedBytes, getStagedBytes(largest)) {
 			largest = input
 		}
 	}
 	if largest == nil {
 		return nil
+	}
+	for _, replica := range m.state.Object(largest.TaskId).GetReplicas() {
+		if m.state.HasCopy(replica) {
+			names = append(names, replica.Cell)
+		}
 	}
 	locations := m.inputLocations.findLocations(task.Tenant, largest)
 	for _, location := range slices.Backward(locations[max(0, len(locations)-maxPreferredCells):]) {

@@ -172,6 +172,9 @@ func (m *Manager) queueHolder(cell *ledger.Cell) {
 func (m *Manager) BecomeLeader() {
 	clear(m.penalizedUntil)
 	clear(m.lossDeadlines)
+	for _, platform := range m.platforms {
+		platform.crosslink = crosslinkHealth{}
+	}
 }
 
 // PenalizeCell makes a cell that has failed a transfer the last choice for a copy, for penaltyDuration.

@@ -14,8 +14,9 @@ import (
 type Platform struct {
 	Name string
 	// Cells is in order of name, and not empty.
-	Cells   []*ledger.Cell
-	traffic periodicTraffic
+	Cells     []*ledger.Cell
+	traffic   periodicTraffic
+	crosslink crosslinkHealth
 	// senderIDs holds the tasks that reserve time on the backplane.
 	senderIDs ledger.IDSet
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.

@@ -336,7 +336,7 @@ func (m *Manager) hasSpareCopy(object *ledgerpb.Object, replica *ledgerpb.Replic
 func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
 	canFetch := ledger.HasData(object.Content) && m.hasConnectedHolder(object)
 	for _, replica := range object.Replicas {
-		if replica.Verified || replica.Retiring || !canFetch || !lifecycle.IsConnected(m.state, replica.Cell) {
+		if replica.Verified || replica.Retiring || !canFetch || !lifecycle.IsConnected(m.state, replica.Cell) || m.receivesOverBackplane(task, replica) {
 			replica.Fetching = false
 			continue
 		}
@@ -396,6 +396,7 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	}
 	if report.FailedCell != "" {
 		m.PenalizeCell(now, report.FailedCell)
+		m.recordLinkFailure(now, cellName, report.FailedCell)
 	}
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
@@ -406,6 +407,9 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	}
 	if proto.Equal(object, old) {
 		return &ledgerpb.Result{}
+	}
+	if getOwnCell(task) == cellName && report.FailedCell != "" && m.isRemote(task, report.FailedCell) {
+		m.designateNeighbor(now, object, task)
 	}
 	m.PlanReplicas(now, object, task)
 	return m.commitObject(now, object)

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// copyResult stores the result of a fenced instance as the version of the collecting one.
+func (a *agent) copyResult(operation *core.Operation) core.Result {
+	original := a.cell.disk.findIntactVersion(operation.ID, operation.Original)
+	switch {
+	case a.cell.disk.isFull:
+		return core.Result{Status: core.StatusFailed}
+	case original == nil:
+		return core.Result{Status: core.StatusLost}
+	}
+	content := ledger.CopyMessage(original.content)
+	content.Epoch, content.Sequence = operation.Content.Epoch, operation.Content.Sequence
+	a.cell.storeVersion(operation.ID, storedVersion{content: content, state: original.state})
+	return core.Result{Content: content}
+}
+
+func isCollecting(task *ledgerpb.Task) bool {
+	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && task.FencedInstance != nil
+}
+
+// checkCollection checks that a result comes only from the last instance that has run the job,
+// and that a reported one is given up only with its cell, its disk or its agent's process.
+func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
+	c := l.cluster
+	if isCollecting(task) && task.Epoch != old.GetEpoch() {
+		c.counters["collecting instances"]++
+		for _, earlier := range slices.Backward(l.revisions[task.Id]) {
+			if earlier.Status != ledgerpb.Status_STATUS_STARTED || isCollecting(earlier) {
+				continue
+			}
+			if earlier.Cell != task.Cell || earlier.Epoch != task.FencedInstance.Epoch || len(task.Reservation) > 0 {
+				c.Failf("P3: %v collects epoch=%d, but the last instance was %v", taskSummary{task}, task.FencedInstance.Epoch, taskSummary{earlier})
+			}
+			break
+		}
+	}
+	if isCollecting(old) && task.Status == ledgerpb.Status_STATUS_SUCCEEDED {
+		c.counters["results of fenced instances committed"]++
+	}
+	// A record that an exit report or a missing result has fenced names no instance.
+	if cell := l.cells[old.GetCell()]; ledger.HasJobExited(old) && !isCollecting(old) && task.FencedInstance != nil &&
+		cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE {
+		c.Failf("%v gives up the result on %s, which is not lost", taskSummary{task}, cell.Name)
+	}
+}

@@ -1,0 +1,24 @@
+package lifecycle
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// DescribeFence returns a new FencedInstance for the epoch that follows that of task, or nil if it has no instance to collect from.
+func DescribeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
+	fenced := ledger.GetFencedInstance(task)
+	switch {
+	case fenced != nil:
+		fenced = ledger.CopyMessage(fenced)
+	case ledger.IsStarted(task):
+		fenced = &ledgerpb.FencedInstance{Cell: task.Cell, Epoch: task.Epoch, StoppedAt: now, HasExited: ledger.HasJobExited(task)}
+		if !ledger.IsAccepting(task.Decision.GetOutcome()) {
+			fenced.StoppedAt = min(now, max(task.Decision.GetDecidedAt(), GetReservationEnd(task)))
+		}
+	default:
+		return nil
+	}
+	fenced.TaskEpoch = task.Epoch + 1
+	return fenced
+}

@@ -1,0 +1,143 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A task gets a collecting instance (see ledger.IsCollecting) on two occasions: when its cell returns with a
+// result while the task still waits, and in place of a rejection while that cell is silent and may have one.
+
+// Durations, in milliseconds.
+const (
+	// ResultTimeout is for how long after its deadline a task awaits a result from a lost platform.
+	ResultTimeout = 24 * 3_600_000
+	// ResetTimeout is for how long a task awaits a reported result from one lost cell, which may only have been reset.
+	ResetTimeout = 5 * 60_000
+	// exitReportDelay bounds the time from a job's exit to its report, on a cell that sends heartbeats.
+	exitReportDelay = 3_000
+)
+
+// CollectResult gives a waiting task a collecting instance on the named cell, if it can take the result that instance has left there.
+func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.Instance) {
+	old := m.state.Task(instance.GetTaskId())
+	if !ledger.MayCollect(old, cellName, instance.GetEpoch()) || ledger.IsStarted(old) {
+		return
+	}
+	fenced := lifecycle.DescribeFence(now, old)
+	fenced.HasExited = true
+	if !m.canCollect(old, fenced) {
+		return
+	}
+	if record := m.state.Cell(cellName).Record; ledger.IsQuarantined(record) && m.canRestartElsewhere(now, old, cellName) ||
+		isFencedForDisk(record) && !m.mayReturnResult(now, old, fenced) {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	_ = m.committer.CommitTasks(now, task)
+}
+
+// AwaitResult gives task, a new record that has no time left to run its job, a collecting
+// instance if a silent cell may have its result. Otherwise it returns false and changes nothing.
+func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) bool {
+	if !ledger.IsStarted(task) && task.FencedInstance == nil {
+		return false
+	}
+	fenced := lifecycle.DescribeFence(now, m.state.Task(task.Id))
+	if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
+		return false
+	}
+	if reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		fenced.RejectionReason = cmp.Or(fenced.RejectionReason, reason)
+	}
+	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
+	m.nameSilentPlatform(task.Decision)
+	return true
+}
+
+// startCollection makes task, a new record, collect the result of fenced.
+func startCollection(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInstance, reason umbrav1.ReasonCode) {
+	lifecycle.ReleaseCell(now, task)
+	task.Status, task.Cell, task.Epoch = ledgerpb.Status_STATUS_STARTED, fenced.Cell, fenced.TaskEpoch
+	task.FencedInstance, task.StorageCells = fenced, nil
+	lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, lifecycle.Cause{Reason: reason}).Cell = task.Cell
+	lifecycle.RecordJobEnd(now, task)
+}
+
+// canCollect reports whether the ledger admits a collecting instance of the task on the cell of fenced, which may be nil.
+func (m *Monitor) canCollect(task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
+	cell, object := m.state.Cell(fenced.GetCell()), m.state.Object(task.Id)
+	return cell != nil && !m.state.IsReconciling() &&
+		(object == nil || ledger.FindReplica(object, cell.Name) != nil || cell.GetVacancy().Get(timeline.Storage) >= object.ReservedBytes+task.Spec.UnpackedBytes)
+}
+
+// mayReturnResult reports whether the cell of fenced is absent, and may return with a result of the task.
+func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
+	cell := m.state.Cell(fenced.Cell)
+	record := cell.Record
+	isGone := ledger.IsLeavingService(record) && record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
+	mayRecover := fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
+	switch {
+	case isGone || now >= task.Spec.Deadline+ResultTimeout:
+		return false
+	case ledger.HasDiskFault(record):
+		return mayRecover
+	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell):
+		return false
+	case !fenced.HasExited && m.GetLastHeartbeat(cell.Name) >= fenced.StoppedAt+exitReportDelay:
+		return false // The cell has stopped the job, and would have reported an earlier exit.
+	}
+	return mayRecover || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
+}
+
+// isLinkSuspected reports whether the ground link explains the silence of cell: it is down, or has only just returned.
+func (m *Monitor) isLinkSuspected(now int64, cell *ledger.Cell) bool {
+	link := m.links[cell.Record.Platform]
+	return !link.isReachable || now-link.reachableSince < m.getCellTimeout()
+}
+
+// AwaitsNeighbor reports whether the waiting task must not start on cell, because their
+// platform is just returning, and the cell that may have the task's result has yet to register.
+func (m *Monitor) AwaitsNeighbor(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
+	fenced := ledger.GetFencedInstance(task)
+	if fenced == nil {
+		return false
+	}
+	holder := m.state.Cell(fenced.Cell)
+	return holder != nil && holder.Record.Platform == cell.Record.Platform && m.isLinkSuspected(now, holder) && m.mayReturnResult(now, task, fenced) &&
+		now+m.getCellTimeout() < lifecycle.ComputeExpiry(task)
+}
+
+// RecordMissingResult returns a collecting task to the backlog, or rejects it.
+func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledgerpb.MissingResultReport) *ledgerpb.Result {
+	old, refusal := m.committer.FindInstance(cellName, &ledgerpb.Instance{TaskId: report.GetTaskId(), Epoch: report.GetEpoch()})
+	if !ledger.IsCollecting(old) {
+		return cmp.Or(refusal, commit.EmptyResult)
+	}
+	task := lifecycle.CopyTask(old)
+	lifecycle.ReleaseCell(now, task)
+	task.FencedInstance = nil
+	m.placer.DecideOrReject(now, task, cmp.Or(old.FencedInstance.RejectionReason, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// ReviewCollections requeues the tasks that await a result from cell in vain, or whose extended deadline lets them run again.
+func (m *Monitor) ReviewCollections(now int64, cell *ledger.Cell) {
+	if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell) && !ledger.HasDiskFault(cell.Record) {
+		return
+	}
+	for _, task := range slices.Collect(cell.StartedTasks) {
+		fenced := ledger.GetFencedInstance(task)
+		if fenced != nil && (!m.mayReturnResult(now, task, fenced) || !fenced.HasExited && now < lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task))-recoveryMargin) {
+			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+		}
+	}
+}

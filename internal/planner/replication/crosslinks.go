@@ -1,0 +1,109 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A copy between two platforms crosses both crosslinks, so its failure says little about either cell. A platform is
+// isolated once its copies to or from two others have failed, until one succeeds or isolationDuration passes without a failure.
+
+// isolationDuration is in milliseconds. It exceeds the time in which a chain of dials times out.
+const isolationDuration = 60_000
+
+// crosslinkHealth is what the failed copies of one term of leadership show of a platform's crosslink.
+type crosslinkHealth struct {
+	// lastPeer is the other platform of the failure at failedAt.
+	lastPeer                *Platform
+	failedAt, isolatedUntil int64
+}
+
+func (h *crosslinkHealth) recordFailure(now int64, peer *Platform) {
+	if now < h.isolatedUntil || h.lastPeer != nil && h.lastPeer != peer && now < h.failedAt+isolationDuration {
+		h.isolatedUntil = now + isolationDuration
+	}
+	h.lastPeer, h.failedAt = peer, now
+}
+
+// IsIsolated reports whether the platform's crosslink is thought to be down.
+func (d *Platform) IsIsolated(now int64) bool { return now < d.crosslink.isolatedUntil }
+
+// recordLinkFailure counts a failed copy between the named cells against the crosslinks that it needs, unless one is known to be down.
+func (m *Manager) recordLinkFailure(now int64, senderCell, receiverCell string) {
+	sender, receiver := m.FindPlatformOf(senderCell), m.FindPlatformOf(receiverCell)
+	if sender == nil || receiver == nil || sender == receiver {
+		return
+	}
+	if sender.IsIsolated(now) || !receiver.IsIsolated(now) {
+		sender.crosslink.recordFailure(now, receiver)
+	}
+	if !sender.IsIsolated(now) {
+		receiver.crosslink.recordFailure(now, sender)
+	}
+}
+
+// recordLinkSuccess clears the failures of the crosslinks that have carried one version to holders.
+func (m *Manager) recordLinkSuccess(holders []string) {
+	first := m.FindPlatformOf(holders[0])
+	for _, name := range holders[1:] {
+		if platform := m.FindPlatformOf(name); platform != first {
+			platform.crosslink, first.crosslink = crosslinkHealth{}, crosslinkHealth{}
+		}
+	}
+}
+
+// isBlockedByIsolation reports whether a new instance of the task should avoid cell, whose platform could neither fetch nor deliver its data.
+// It may still move within that platform, and start there if it is allowed on no platform with a crosslink.
+func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
+	platform := m.platforms.find(cell.Record.Platform)
+	if !platform.IsIsolated(now) || ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
+		return false
+	}
+	holdsPoint := len(ledger.GetPoints(task)) > 0 &&
+		slices.ContainsFunc(ledger.GetResumePoint(task).Holders, func(name string) bool { return m.FindPlatformOf(name) == platform })
+	return !holdsPoint && slices.ContainsFunc(m.platforms, func(other *Platform) bool {
+		return !other.IsIsolated(now) && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
+	})
+}
+
+// designateNeighbor gives object, a mutable record, a replica beside the instance of task, unless it has one. That
+// copy needs no crosslink, and its outcome tells a fault of the cell from one of the link.
+func (m *Manager) designateNeighbor(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
+	holders := listActiveReplicas(object, task.Cell)
+	if slices.ContainsFunc(holders[1:], func(name string) bool { return !m.isRemote(task, name) }) {
+		return
+	}
+	if neighbors := m.ListNeighborHolders(now, object, task); len(neighbors) > 0 {
+		m.DesignateReplica(object, m.state.Cell(neighbors[0]).Record)
+	}
+}
+
+// ListNeighborHolders returns the other cells on the task's platform that can receive a copy of object, its replicas first.
+func (m *Manager) ListNeighborHolders(now int64, object *ledgerpb.Object, task *ledgerpb.Task) (names []string) {
+	cells := m.FindPlatformOf(task.Cell).Cells
+	for index := range uint64(len(cells)) {
+		cell := cells[(HashID(task.Id)+index)%uint64(len(cells))]
+		canStore, _ := checkReplicaStorage(now, cell, object, task)
+		switch {
+		case cell.Name == task.Cell || !canStore || !CanTakeCopy(now, cell) || m.IsPenalized(now, cell.Name):
+		case ledger.FindReplica(object, cell.Name) != nil:
+			names = slices.Insert(names, 0, cell.Name)
+		default:
+			names = append(names, cell.Name)
+		}
+	}
+	return names
+}
+
+// CrossesCrosslink reports whether the move of the task sends its state to another platform.
+func (m *Manager) CrossesCrosslink(task *ledgerpb.Task) bool {
+	return slices.ContainsFunc(task.Move.GetChain(), func(name string) bool { return m.isRemote(task, name) })
+}
+
+// receivesOverBackplane reports whether the replica gets the state of task, which may be nil, from a failing cell and
+// without a crosslink. The move would wait for a fetch of the checkpoint, whose holders may be out of reach.
+func (m *Manager) receivesOverBackplane(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return slices.Contains(task.GetMove().GetChain(), replica.Cell) && m.state.Cell(task.Cell).Record.Telemetry.GetDegraded() && !m.CrossesCrosslink(task)
+}
