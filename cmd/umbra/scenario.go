@@ -62,7 +62,7 @@ func addFleetFlags(command *cobra.Command, fleet *scenario.Fleet) (applyOrbitFla
 	flags.IntVar(&fleet.CellsPerPlatform, "cells-per-platform", fleet.CellsPerPlatform, "number of cells on each platform")
 	flags.Var(newBitRateValue(&fleet.BackplaneBitsPerSecond), "backplane", "rate of each platform's backplane")
 	flags.BoolVar(&hasOrbits, "orbits", hasOrbits, "turn on the orbit and thermal models")
-	flags.StringVar(&orbits.TLEFile, "tle-file", "", "take the orbits from the first satellites of this `file`, not from a Walker constellation")
+	flags.StringVar(&orbits.TLEFile, "tle-file", "", "take the orbits from the first satellites of this TLE or OMM `file`, not from a Walker constellation")
 	flags.Var(newTimeValue(&orbits.StartTime), "start-time", "model time at the start (default: the newest epoch of the satellites)")
 	flags.Float64Var(&orbits.TimeScale, "time-scale", orbits.TimeScale, "model seconds in a real second")
 	return func() (err error) {

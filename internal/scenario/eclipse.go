@@ -39,7 +39,7 @@ func newEclipseModel(orbits *Orbits, platformCount int) (*eclipseModel, error) {
 	satellites := orbit.GenerateWalker(platformCount)
 	if orbits.TLEFile != "" {
 		var err error
-		if satellites, err = orbit.ReadTLEFile(orbits.TLEFile); err != nil {
+		if satellites, err = orbit.ReadElementsFile(orbits.TLEFile); err != nil {
 			return nil, err
 		}
 		if len(satellites) < platformCount {

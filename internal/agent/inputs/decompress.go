@@ -3,6 +3,7 @@ package inputs
 import (
 	"bufio"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"io"
 
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	gzipMagic = "\x1f\x8b"
-	zstdMagic = "\x28\xb5\x2f\xfd"
+	gzipMagic          = "\x1f\x8b"
+	zstdMagic          = "\x28\xb5\x2f\xfd"
+	zstdSkippableMagic = 0x184d2a50
 	// maxZstdWindowBytes is also the default limit of the zstd command.
 	maxZstdWindowBytes = 128 << 20
 )
@@ -23,7 +25,7 @@ func decompressStream(stored io.Reader) (io.ReadCloser, error) {
 	case hasPrefix(source, gzipMagic):
 		member, err := gzip.NewReader(source)
 		return gzipMembers{member, source}, err
-	case hasPrefix(source, zstdMagic):
+	case hasPrefix(source, zstdMagic), hasSkippableFrame(source):
 		decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		if err != nil {
 			return nil, err
@@ -36,6 +38,12 @@ func decompressStream(stored io.Reader) (io.ReadCloser, error) {
 func hasPrefix(source *bufio.Reader, prefix string) bool {
 	start, _ := source.Peek(len(prefix)) // After an error, the digest or the missing end marker fails the archive.
 	return string(start) == prefix
+}
+
+// hasSkippableFrame reports whether source starts with one of the 16 magic numbers of RFC 8878, 3.1.2, as each output of pzstd does.
+func hasSkippableFrame(source *bufio.Reader) bool {
+	start, err := source.Peek(4)
+	return err == nil && binary.LittleEndian.Uint32(start)&^0xf == zstdSkippableMagic
 }
 
 // gzipMembers reads consecutive gzip members, and ignores the padding that bsdtar, for one, adds after them.

@@ -17,11 +17,10 @@ const maxPreambleLines = 20
 // letter case, and separated by commas, semicolons, tabs or vertical bars. Lines
 // above the header, empty rows and repeated headers are skipped.
 type Table struct {
-	records      *csv.Reader
-	header       []string
-	headerLine   int
-	record       []string
-	columnByName map[string]int
+	records    *csv.Reader
+	header     []string
+	headerLine int
+	record     []string
 }
 
 // NewTable reads source up to the first line that names all of requiredColumns.
@@ -35,11 +34,11 @@ func NewTable(source io.Reader, requiredColumns ...string) (*Table, error) {
 		}
 		for _, separator := range ",;\t|" {
 			header, _ := newRecordReader(strings.NewReader(string(line)), separator).Read() // A line that is not CSV is not the header.
-			table := &Table{header: normalizeNames(header), headerLine: lineNumber, columnByName: map[string]int{}}
+			table := &Table{header: normalizeNames(header), headerLine: lineNumber}
 			missing := slices.DeleteFunc(slices.Clone(requiredColumns), func(name string) bool { return slices.Contains(table.header, name) })
 			if len(missing) == 0 {
 				table.records = newRecordReader(lines, separator)
-				return table, table.indexColumns(requiredColumns)
+				return table, table.checkUniqueColumns(requiredColumns)
 			}
 			if len(missing) < len(missingColumns) {
 				missingColumns = missing
@@ -64,13 +63,12 @@ func normalizeNames(names []string) []string {
 	return normalized
 }
 
-func (t *Table) indexColumns(names []string) error {
+func (t *Table) checkUniqueColumns(names []string) error {
 	for _, name := range names {
 		column := slices.Index(t.header, name)
 		if slices.Contains(t.header[column+1:], name) {
 			return fmt.Errorf("line %d: the header has two columns named %q", t.headerLine, name)
 		}
-		t.columnByName[name] = column
 	}
 	return nil
 }
@@ -97,9 +95,9 @@ func (t *Table) Next() error {
 
 func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
 
-// GetField returns the current row's value in a required column, without surrounding space.
+// GetField returns the current row's value in a column, without surrounding space. It is empty if the table lacks the column.
 func (t *Table) GetField(columnName string) string {
-	if column := t.columnByName[columnName]; column < len(t.record) {
+	if column := slices.Index(t.header, columnName); column >= 0 && column < len(t.record) {
 		return strings.TrimSpace(t.record[column])
 	}
 	return ""

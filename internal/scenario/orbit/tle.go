@@ -2,39 +2,22 @@ package orbit
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 )
 
 const tleLineLength = 69
 
-// ReadTLEFile reads a file of two-line element sets. See ReadTLE.
-func ReadTLEFile(path string) ([]Elements, error) {
-	file, err := textfile.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	satellites, err := ReadTLE(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return satellites, nil
-}
-
-// ReadTLE reads two-line element sets, each with or without a name line. It
+// readTLE reads two-line element sets, each with or without a name line. It
 // ignores blank lines, lines that start with '#' and the space around a line,
 // and verifies every checksum.
-func ReadTLE(source io.Reader) ([]Elements, error) {
+func readTLE(source io.Reader) ([]Elements, error) {
 	var parser tleParser
-	scanner := bufio.NewScanner(textfile.NewReader(source))
+	scanner := bufio.NewScanner(source)
 	lineNumber := 0
 	for scanner.Scan() {
 		lineNumber++
@@ -92,27 +75,13 @@ func (p *tleParser) addSecondLine(line string) error {
 	if line[2:7] != p.firstLine[2:7] {
 		return fmt.Errorf("catalog number is %q, expected %q as on line 1", line[2:7], p.firstLine[2:7])
 	}
-	var errs []error
-	parse := func(field, text string, minimum, maximum float64) float64 {
-		value, err := parseField(field, text, minimum, maximum)
-		errs = append(errs, err)
-		return value
-	}
-	elements := Elements{
-		Name:              p.name,
-		Epoch:             p.epoch,
-		Inclination:       parse("inclination", line[8:16], 0, 180) * radiansPerDegree,
-		AscendingNode:     parse("ascending node", line[17:25], 0, 360) * radiansPerDegree,
-		Eccentricity:      parse("eccentricity", "0."+line[26:33], 0, 0.9999999),
-		ArgumentOfPerigee: parse("argument of perigee", line[34:42], 0, 360) * radiansPerDegree,
-		MeanAnomaly:       parse("mean anomaly", line[43:51], 0, 360) * radiansPerDegree,
-		MeanMotion:        parse("mean motion", line[52:63], 0.01, 18) * 2 * math.Pi / 86400,
-	}
-	if elements.Name == "" {
-		elements.Name = strings.TrimSpace(line[2:7])
-	}
+	elements, err := parseElements(elementTexts{
+		inclination: line[8:16], ascendingNode: line[17:25], eccentricity: "0." + line[26:33],
+		argumentOfPerigee: line[34:42], meanAnomaly: line[43:51], meanMotion: line[52:63],
+	})
+	elements.Name, elements.Epoch = cmp.Or(p.name, strings.TrimSpace(line[2:7])), p.epoch
 	p.satellites, p.name, p.firstLine = append(p.satellites, elements), "", ""
-	return errors.Join(errs...)
+	return err
 }
 
 func checkTLELine(line string) error {
@@ -142,12 +111,4 @@ func parseEpoch(line string) (time.Time, error) {
 	}
 	yearStart := time.Date(century+int(year), time.January, 1, 0, 0, 0, 0, time.UTC)
 	return yearStart.Add(time.Duration((day - 1) * float64(24*time.Hour))), errors.Join(yearError, dayError)
-}
-
-func parseField(field, text string, minimum, maximum float64) (float64, error) {
-	value, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
-	if err == nil && value >= minimum && value <= maximum {
-		return value, nil
-	}
-	return 0, fmt.Errorf("%s is %q, expected a number from %g to %g", field, text, minimum, maximum)
 }

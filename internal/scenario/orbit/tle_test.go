@@ -17,9 +17,9 @@ const (
 
 func readOne(t *testing.T, text string) Elements {
 	t.Helper()
-	satellites, err := ReadTLE(strings.NewReader(text))
+	satellites, err := ReadElements(strings.NewReader(text))
 	if err != nil || len(satellites) != 1 {
-		t.Fatalf("ReadTLE = %v, %v, expected one satellite", satellites, err)
+		t.Fatalf("ReadElements = %v, %v, expected one satellite", satellites, err)
 	}
 	return satellites[0]
 }
@@ -71,15 +71,15 @@ func TestReadTLENamesTheCause(t *testing.T) {
 		firstLine + "\n2 90002  53.0000 120.5000 0001500  90.0000 270.0000 15.05000000   105": "catalog number",
 		firstLine + "\n2 90001  53.0000 120.5000 0001500  90.0000 270.0000 00.00000000   103": "mean motion",
 	} {
-		if _, err := ReadTLE(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("ReadTLE(%q) error = %v, expected %q", text, err, expected)
+		if _, err := ReadElements(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("ReadElements(%q) error = %v, expected %q", text, err, expected)
 		}
 	}
 }
 
 func TestReadTLEFileReadsPublishedCatalogs(t *testing.T) {
 	for name, expectedCount := range map[string]int{"iridium-next.tle": 80, "starlink.tle": 10746} {
-		if satellites, err := ReadTLEFile(getReferencePath(t, name)); err != nil || len(satellites) != expectedCount {
+		if satellites, err := ReadElementsFile(getReferencePath(t, name)); err != nil || len(satellites) != expectedCount {
 			t.Errorf("%s: %d satellites, error %v, expected %d", name, len(satellites), err, expectedCount)
 		}
 	}
@@ -88,7 +88,7 @@ func TestReadTLEFileReadsPublishedCatalogs(t *testing.T) {
 func FuzzReadTLE(f *testing.F) {
 	f.Add(sampleTLE)
 	f.Fuzz(func(t *testing.T, text string) {
-		satellites, _ := ReadTLE(strings.NewReader(text))
+		satellites, _ := ReadElements(strings.NewReader(text))
 		for _, satellite := range satellites {
 			position := satellite.getPosition(satellite.Epoch.Add(time.Hour))
 			if radius := math.Sqrt(position.dot(position)); !(radius > 0 && radius < 1e8) {
