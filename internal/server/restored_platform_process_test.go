@@ -96,7 +96,7 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 
 			// The restore has invalidated the simulator's token.
 			request := &umbrav1.PublishTelemetryRequest{Incarnation: uint64(time.Now().UnixNano()), Sequence: 1, ValidUntil: testDeadline, Cells: []*umbrav1.CellTelemetry{
-				{Cell: "p2-c1", Platform: "p2", PowerLimitWatts: 100, HeatLimitWatts: 100, RatedPowerWatts: 2000, RatedHeatWatts: 1900},
+				{Cell: "p2-c1", Platform: "p2", PowerLimitWatts: 300, HeatLimitWatts: 300, SafetyPowerWatts: 200, SafetyHeatWatts: 200, RatedPowerWatts: 2000, RatedHeatWatts: 1900},
 			}}
 			require.Value(operator.Telemetry.PublishTelemetry(ctx, request))
 			tenant := c.Operator.WithToken(require.Value(secrets.IssueToken(auth.RoleTenant, testTenant)))
