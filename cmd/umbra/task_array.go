@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,6 +20,21 @@ import (
 // maxFilterIDs is the number of request IDs that a filter may have.
 const maxFilterIDs = 1000
 
+// lockArrays keeps other submissions from the IDs of the first client.MaxLockedArrays arrays among tasks, until the result is called.
+func lockArrays(ctx context.Context, cluster *connection, tasks []*taskfile.Task) (endLocks func(releases bool), _ error) {
+	arrays := taskfile.ListArrays(tasks)
+	if len(arrays) == 0 {
+		return func(bool) {}, nil
+	}
+	request := &umbrav1.LockTaskArraysRequest{Tenant: cluster.tenant, LockId: rand.Uint64() | 1, Sizes: map[string]uint32{}}
+	for _, elements := range arrays[:min(len(arrays), client.MaxLockedArrays)] {
+		request.Sizes[strings.TrimSuffix(elements[0].RequestID, client.FormatArrayID("", 0))] = uint32(len(elements))
+	}
+	return client.HoldArrayLocks(ctx, request, func(ctx context.Context, request *umbrav1.LockTaskArraysRequest) (*umbrav1.LockTaskArraysResponse, error) {
+		return cluster.Tasks.LockTaskArrays(ctx, request)
+	})
+}
+
 // omitConflictingArrays returns tasks without the arrays that conflict with existing tasks, and without the tasks that
 // depend on those. The cluster gets an array as independent requests, and would add its other indexes to an earlier one.
 func omitConflictingArrays(ctx context.Context, cluster *connection, tasks []*taskfile.Task) ([]*taskfile.Task, error) {
@@ -27,10 +44,6 @@ func omitConflictingArrays(ctx context.Context, cluster *connection, tasks []*ta
 	defer cancel(nil)
 	_, err := callConcurrently(len(arrays), func(index int) (*struct{}, error) {
 		err := checkExistingElements(checkCtx, cluster, arrays[index])
-		// Among other tasks it must not go first, since they may form a cycle or choose the shard of its group.
-		if err == nil && len(arrays[index]) == len(tasks) {
-			err = submitFirstElement(checkCtx, cluster, tasks[0])
-		}
 		if isOutage(err) {
 			cancel(err)
 		}
@@ -58,20 +71,6 @@ func omitConflictingArrays(ctx context.Context, cluster *connection, tasks []*ta
 
 func isOutage(err error) bool {
 	return client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded
-}
-
-// submitFirstElement submits index 0 of an array alone, so that only one of two simultaneous arrays adds
-// tasks. It returns only a conflict or an outage; the submission of all tasks reports any other error.
-func submitFirstElement(ctx context.Context, cluster *connection, element *taskfile.Task) error {
-	_, err := cluster.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: element.RequestID, Spec: element.Spec})
-	if status.Code(err) == codes.AlreadyExists {
-		result, _ := resubmitTask(ctx, cluster, element)
-		err = result.Err
-	}
-	if status.Code(err) != codes.AlreadyExists && !isOutage(err) {
-		return nil
-	}
-	return addOrigin(element, addTaskID("submit", element.RequestID, err))
 }
 
 // checkExistingElements returns an error unless each of an array's IDs is unused, or is from an earlier submission of the same array.

@@ -21,26 +21,36 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
-func TestArrayThatLosesAnIDAfterItsLookupAddsNoTask(t *testing.T) {
+func TestArrayWithASimultaneousRivalGetsAllOfItsTasksOrNone(t *testing.T) {
 	configPath := clustertest.Start(t, devcluster.NewShape(2, 1)).ConfigPath
 	t.Setenv("UMBRA_CONFIG", configPath)
 	t.Setenv("UMBRA_TOKEN", "")
 	t.Setenv("UMBRA_TENANT", "")
 	config := require.Value(client.LoadConfig(configPath))
 
-	// submitAgainst submits an array of 4, and submits rivalFlags once that array's lookup has found nothing.
-	submitAgainst := func(arrayID, rivalFlags string) (violation error) {
+	for _, test := range []struct {
+		arrayID, rivalFlags string
+		// The rival is submitted before the array's first call of this method.
+		method        string
+		expectedCode  codes.Code
+		expectedCount int
+	}{
+		{"a", "--id a --array 2", "/LockTaskArrays", codes.AlreadyExists, 0},
+		{"b", "--id b-2", "/LockTaskArrays", codes.AlreadyExists, 0},
+		{"c", "--id c --array 2 --timeout 500ms", "/Submit", codes.OK, 4},
+		{"d", "--id d-2 --timeout 500ms", "/Submit", codes.OK, 4},
+	} {
 		var rival commandResult
-		submitRival := sync.OnceFunc(func() { rival = executeCommand(t, "", strings.Fields("task submit "+rivalFlags+waitingTask)...) })
+		submitRival := sync.OnceFunc(func() { rival = executeCommand(t, "", strings.Fields("task submit "+test.rivalFlags+waitingTask)...) })
 		interceptor := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			if strings.Contains(method, "/Submit") {
+			if strings.Contains(method, test.method) {
 				submitRival()
 			}
 			return invoke(ctx, method, request, reply, conn, options...)
 		})
 		c := require.Value(client.New(config, client.Options{Token: config.SelectToken(developmentTenant), DialOptions: []grpc.DialOption{interceptor}}))
 		defer c.Close()
-		text := "{id: " + arrayID + ", array: 4, label: {array: " + arrayID + "}, power: 1W, duration: 1s, earliest-start: 1h, deadline: 9h, synthetic: true}"
+		text := fmt.Sprintf("{id: %s, array: 4, label: {array: %[1]s}, power: 1W, duration: 1s, earliest-start: 1h, deadline: 9h, synthetic: true}", test.arrayID)
 		tasks := require.Value(taskfile.Read(strings.NewReader(text), "file", time.Now()))
 		require.NoError(t, tasks[0].Finish())
 		command := &cobra.Command{}
@@ -48,16 +58,12 @@ func TestArrayThatLosesAnIDAfterItsLookupAddsNoTask(t *testing.T) {
 
 		_, err := submitTasks(command, &connection{Client: c, tenant: developmentTenant}, require.Value(taskfile.ExpandArrays(tasks)))
 
-		if rival.exitCode != 0 || status.Code(err) != codes.AlreadyExists {
-			t.Fatalf("rival = %+v, error = %v, expected its success and already_exists", rival, err)
+		if (rival.exitCode == 0) == (err == nil) || status.Code(err) != test.expectedCode {
+			t.Fatalf("%+v: rival = %+v, error = %v, expected one of them to succeed", test, rival, err)
 		}
-		added := require.Value(c.Tasks.ListTasks(t.Context(), &umbrav1.ListTasksRequest{Filter: &umbrav1.TaskFilter{Labels: map[string]string{"array": arrayID}}})).Tasks
-		if len(added) > 0 {
-			return fmt.Errorf("the refused array %q has %d tasks, expected none", arrayID, len(added))
+		filter := &umbrav1.TaskFilter{Labels: map[string]string{"array": test.arrayID}}
+		if added := require.Value(c.Tasks.ListTasks(t.Context(), &umbrav1.ListTasksRequest{Filter: filter})).Tasks; len(added) != test.expectedCount {
+			t.Errorf("the array %q has %d tasks, expected %d", test.arrayID, len(added), test.expectedCount)
 		}
-		return nil
 	}
-
-	require.NoError(t, submitAgainst("tile", "--id tile --array 2"))
-	require.ExpectedFailure(t, "simultaneous-submission-splits-array", submitAgainst("scene", "--id scene-2"))
 }

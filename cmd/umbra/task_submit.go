@@ -133,6 +133,11 @@ func newTaskPlanCommand() *cobra.Command {
 // submitTasks returns the tasks that the cluster acknowledged, and an error about the others.
 func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.Task) ([]*umbrav1.Task, error) {
 	ctx := command.Context()
+	endLocks, err := lockArrays(ctx, cluster, tasks)
+	if err != nil {
+		return nil, err
+	}
+	defer endLocks(true)
 	tasks, arrayErr := omitConflictingArrays(ctx, cluster, tasks)
 	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
 	for i, task := range tasks {

@@ -62,6 +62,9 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if command.ForwardTo != nil {
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}
+	if refusal := p.arrayLocks.CheckSubmission(now, command); refusal != nil {
+		return refusal
+	}
 	owner := p.getTenant(command.Tenant)
 	if refusal := p.checkLiveTasks(owner); refusal != nil {
 		return refusal

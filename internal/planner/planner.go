@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/arraylock"
 	"github.com/kobalt-orbital/umbra/internal/planner/cancellation"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
@@ -43,6 +44,7 @@ type Planner struct {
 	migrations    *migration.Manager
 	dependencies  *dependency.Graph
 	cancellations *cancellation.Manager
+	arrayLocks    *arraylock.Locks
 	fleet         fleet
 	tenants       tenantIndex
 	shortfalls    quota.Shortfalls
@@ -89,6 +91,7 @@ func New(state *ledger.State) *Planner {
 	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)
 	p.dependencies = dependency.NewGraph(state, p.committer, p)
 	p.cancellations = cancellation.NewManager(state, p.committer, p.makeCancelledTask)
+	p.arrayLocks = arraylock.NewLocks(state, p.committer)
 	existing := &ledger.Change{}
 	for setting := range state.Settings("") {
 		existing.Settings = append(existing.Settings, ledger.Replacement[ledgerpb.Setting]{New: setting})
@@ -141,6 +144,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 	p.migrations.Observe(change)
 	p.dependencies.Observe(change)
 	p.cancellations.Observe(change)
+	p.arrayLocks.Observe(change)
 }
 
 // completeTransaction adds the records that the transaction's tasks imply.
@@ -227,6 +231,8 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.Command_Submit:
 		return p.submitTask(now, kind.Submit)
+	case *ledgerpb.Command_LockArrays:
+		return p.arrayLocks.Execute(now, kind.LockArrays)
 	case *ledgerpb.Command_Plan:
 		return p.planTask(now, kind.Plan)
 	case *ledgerpb.Command_Explain:

@@ -45,6 +45,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.v1.TaskService/PlanTask":        taskWriters,
 	"/umbra.v1.TaskService/CancelTask":      taskWriters,
 	"/umbra.v1.TaskService/SubmitTaskArray": taskWriters,
+	"/umbra.v1.TaskService/LockTaskArrays":  taskWriters,
 	"/umbra.v1.TaskService/CancelTasks":     taskWriters,
 	"/umbra.v1.TaskService/UpdateTask":      taskWriters,
 	"/umbra.v1.TaskService/RequeueTask":     taskWriters,

@@ -39,7 +39,7 @@ import (
 // expectedAccess states, apart from allowedRoles, the services and methods that each role may call.
 var expectedAccess = map[string]string{
 	"anonymous": "",
-	"tenant": "SubmitTask SubmitTaskArray CancelTasks UpdateTask RequeueTask SubmitTasks SubmitTaskBatch PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks GetRoutes " +
+	"tenant": "SubmitTask SubmitTaskArray LockTaskArrays CancelTasks UpdateTask RequeueTask SubmitTasks SubmitTaskBatch PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks GetRoutes " +
 		"ArtifactService OutputService GetTenant GetIdentity",
 	"approver":  "GetTask ExplainTask ListDecisions ListTasks WatchTasks GetRoutes ApproveTask GetIdentity",
 	"publisher": "PublishTelemetry GetIdentity",

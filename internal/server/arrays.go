@@ -30,7 +30,7 @@ const (
 	maxArrayBytes = 256 << 20
 )
 
-func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.SubmitTaskArrayRequest) (*umbrav1.SubmitTaskArrayResponse, error) {
+func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.SubmitTaskArrayRequest) (_ *umbrav1.SubmitTaskArrayResponse, err error) {
 	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
 	if err != nil {
 		return nil, err
@@ -39,6 +39,11 @@ func (s *taskService) SubmitTaskArray(ctx context.Context, request *umbrav1.Subm
 	if err := checkArray(request, specBytes); err != nil {
 		return nil, err
 	}
+	endLock, err := s.holdArrayLock(ctx, key.Tenant, request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { endLock(!client.IsRetryable(err) && ctx.Err() == nil) }()
 	if err := s.checkArrayIDs(ctx, key.Tenant, request); err != nil {
 		return nil, err
 	}
@@ -104,13 +109,18 @@ func (s *taskService) checkArrayIDs(ctx context.Context, tenant string, request 
 	return describeElementError(element, s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{element}, submission.IgnoreFinished)[0].Err)
 }
 
+func checkArraySize(checker *convert.Checker, field string, size uint32) {
+	if size == 0 || size > convert.MaxArraySize {
+		checker.Fail(field, "is %d, expected 1 to %d", size, convert.MaxArraySize)
+	}
+}
+
 func checkArray(request *umbrav1.SubmitTaskArrayRequest, specBytes int) error {
 	var checker convert.Checker
+	checkArraySize(&checker, "size", request.Size)
 	switch {
 	case request.Spec == nil:
 		checker.Fail("spec", "is required")
-	case request.Size == 0 || request.Size > convert.MaxArraySize:
-		checker.Fail("size", "is %d, expected 1 to %d", request.Size, convert.MaxArraySize)
 	case int(request.Size)*specBytes > maxArrayBytes:
 		checker.Fail("size", "times the %d bytes of spec exceeds %d bytes", specBytes, maxArrayBytes)
 	}

@@ -54,6 +54,8 @@ func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
 		return classTenant, kind.Plan.GetTenant()
 	case *ledgerpb.Command_CancelTasks:
 		return classTenant, kind.CancelTasks.GetCancellation().GetTenant()
+	case *ledgerpb.Command_LockArrays:
+		return classTenant, kind.LockArrays.GetTenant()
 	case *ledgerpb.Command_Artifact:
 		return classTenant, kind.Artifact.GetTenant()
 	}

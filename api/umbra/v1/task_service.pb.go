@@ -296,6 +296,113 @@ func (x *SubmitResult) GetRequestIndex() uint64 {
 	return 0
 }
 
+type LockTaskArraysRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// A random number, other than 0, that identifies the holder.
+	LockId uint64 `protobuf:"fixed64,2,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	// The number of tasks of each array, by its ID; at most 4,096 arrays.
+	Sizes map[string]uint32 `protobuf:"bytes,3,rep,name=sizes,proto3" json:"sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Ends the locks instead.
+	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockTaskArraysRequest) Reset() {
+	*x = LockTaskArraysRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockTaskArraysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockTaskArraysRequest) ProtoMessage() {}
+
+func (x *LockTaskArraysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockTaskArraysRequest.ProtoReflect.Descriptor instead.
+func (*LockTaskArraysRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LockTaskArraysRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *LockTaskArraysRequest) GetLockId() uint64 {
+	if x != nil {
+		return x.LockId
+	}
+	return 0
+}
+
+func (x *LockTaskArraysRequest) GetSizes() map[string]uint32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *LockTaskArraysRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+type LockTaskArraysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockTaskArraysResponse) Reset() {
+	*x = LockTaskArraysResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockTaskArraysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockTaskArraysResponse) ProtoMessage() {}
+
+func (x *LockTaskArraysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockTaskArraysResponse.ProtoReflect.Descriptor instead.
+func (*LockTaskArraysResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+}
+
 type SubmitTaskArrayRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -310,7 +417,7 @@ type SubmitTaskArrayRequest struct {
 
 func (x *SubmitTaskArrayRequest) Reset() {
 	*x = SubmitTaskArrayRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +429,7 @@ func (x *SubmitTaskArrayRequest) String() string {
 func (*SubmitTaskArrayRequest) ProtoMessage() {}
 
 func (x *SubmitTaskArrayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +442,7 @@ func (x *SubmitTaskArrayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTaskArrayRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTaskArrayRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitTaskArrayRequest) GetRequestId() string {
@@ -378,7 +485,7 @@ type SubmitTaskArrayResponse struct {
 
 func (x *SubmitTaskArrayResponse) Reset() {
 	*x = SubmitTaskArrayResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +497,7 @@ func (x *SubmitTaskArrayResponse) String() string {
 func (*SubmitTaskArrayResponse) ProtoMessage() {}
 
 func (x *SubmitTaskArrayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +510,7 @@ func (x *SubmitTaskArrayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTaskArrayResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTaskArrayResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitTaskArrayResponse) GetGroup() string {
@@ -435,7 +542,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +554,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +567,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
 }
 
 // A request's slot is the first four bytes of the SHA-256 digest of the tenant's
@@ -479,7 +586,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +598,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +611,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRoutesResponse) GetSlots() []uint32 {
@@ -538,7 +645,7 @@ type PlanTaskRequest struct {
 
 func (x *PlanTaskRequest) Reset() {
 	*x = PlanTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +657,7 @@ func (x *PlanTaskRequest) String() string {
 func (*PlanTaskRequest) ProtoMessage() {}
 
 func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +670,7 @@ func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskRequest.ProtoReflect.Descriptor instead.
 func (*PlanTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanTaskRequest) GetSpec() *TaskSpec {
@@ -590,7 +697,7 @@ type PlanTaskResponse struct {
 
 func (x *PlanTaskResponse) Reset() {
 	*x = PlanTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +709,7 @@ func (x *PlanTaskResponse) String() string {
 func (*PlanTaskResponse) ProtoMessage() {}
 
 func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +722,7 @@ func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskResponse.ProtoReflect.Descriptor instead.
 func (*PlanTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanTaskResponse) GetDecision() *Decision {
@@ -642,7 +749,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +761,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +774,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTaskRequest) GetRequestId() string {
@@ -693,7 +800,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +812,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +825,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTaskResponse) GetTask() *Task {
@@ -738,7 +845,7 @@ type ExplainTaskRequest struct {
 
 func (x *ExplainTaskRequest) Reset() {
 	*x = ExplainTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +857,7 @@ func (x *ExplainTaskRequest) String() string {
 func (*ExplainTaskRequest) ProtoMessage() {}
 
 func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +870,7 @@ func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskRequest.ProtoReflect.Descriptor instead.
 func (*ExplainTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainTaskRequest) GetRequestId() string {
@@ -793,7 +900,7 @@ type ExplainTaskResponse struct {
 
 func (x *ExplainTaskResponse) Reset() {
 	*x = ExplainTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +912,7 @@ func (x *ExplainTaskResponse) String() string {
 func (*ExplainTaskResponse) ProtoMessage() {}
 
 func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +925,7 @@ func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskResponse.ProtoReflect.Descriptor instead.
 func (*ExplainTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainTaskResponse) GetTask() *Task {
@@ -852,7 +959,7 @@ type CancelTaskRequest struct {
 
 func (x *CancelTaskRequest) Reset() {
 	*x = CancelTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +971,7 @@ func (x *CancelTaskRequest) String() string {
 func (*CancelTaskRequest) ProtoMessage() {}
 
 func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +984,7 @@ func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskRequest.ProtoReflect.Descriptor instead.
 func (*CancelTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelTaskRequest) GetRequestId() string {
@@ -903,7 +1010,7 @@ type CancelTaskResponse struct {
 
 func (x *CancelTaskResponse) Reset() {
 	*x = CancelTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1022,7 @@ func (x *CancelTaskResponse) String() string {
 func (*CancelTaskResponse) ProtoMessage() {}
 
 func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1035,7 @@ func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskResponse.ProtoReflect.Descriptor instead.
 func (*CancelTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelTaskResponse) GetTask() *Task {
@@ -951,7 +1058,7 @@ type CancelTasksRequest struct {
 
 func (x *CancelTasksRequest) Reset() {
 	*x = CancelTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1070,7 @@ func (x *CancelTasksRequest) String() string {
 func (*CancelTasksRequest) ProtoMessage() {}
 
 func (x *CancelTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1083,7 @@ func (x *CancelTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTasksRequest.ProtoReflect.Descriptor instead.
 func (*CancelTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelTasksRequest) GetTenant() string {
@@ -1018,7 +1125,7 @@ type CancelTasksResponse struct {
 
 func (x *CancelTasksResponse) Reset() {
 	*x = CancelTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1137,7 @@ func (x *CancelTasksResponse) String() string {
 func (*CancelTasksResponse) ProtoMessage() {}
 
 func (x *CancelTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1150,7 @@ func (x *CancelTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTasksResponse.ProtoReflect.Descriptor instead.
 func (*CancelTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelTasksResponse) GetCancelledCount() uint64 {
@@ -1072,7 +1179,7 @@ type TaskChanges struct {
 
 func (x *TaskChanges) Reset() {
 	*x = TaskChanges{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1191,7 @@ func (x *TaskChanges) String() string {
 func (*TaskChanges) ProtoMessage() {}
 
 func (x *TaskChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1204,7 @@ func (x *TaskChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChanges.ProtoReflect.Descriptor instead.
 func (*TaskChanges) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskChanges) GetDeadline() *timestamppb.Timestamp {
@@ -1132,7 +1239,7 @@ type UpdateTaskRequest struct {
 
 func (x *UpdateTaskRequest) Reset() {
 	*x = UpdateTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1251,7 @@ func (x *UpdateTaskRequest) String() string {
 func (*UpdateTaskRequest) ProtoMessage() {}
 
 func (x *UpdateTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1264,7 @@ func (x *UpdateTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTaskRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateTaskRequest) GetRequestId() string {
@@ -1190,7 +1297,7 @@ type UpdateTaskResponse struct {
 
 func (x *UpdateTaskResponse) Reset() {
 	*x = UpdateTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1309,7 @@ func (x *UpdateTaskResponse) String() string {
 func (*UpdateTaskResponse) ProtoMessage() {}
 
 func (x *UpdateTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1322,7 @@ func (x *UpdateTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTaskResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateTaskResponse) GetTask() *Task {
@@ -1237,7 +1344,7 @@ type RequeueTaskRequest struct {
 
 func (x *RequeueTaskRequest) Reset() {
 	*x = RequeueTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1356,7 @@ func (x *RequeueTaskRequest) String() string {
 func (*RequeueTaskRequest) ProtoMessage() {}
 
 func (x *RequeueTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1369,7 @@ func (x *RequeueTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequeueTaskRequest.ProtoReflect.Descriptor instead.
 func (*RequeueTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequeueTaskRequest) GetRequestId() string {
@@ -1295,7 +1402,7 @@ type RequeueTaskResponse struct {
 
 func (x *RequeueTaskResponse) Reset() {
 	*x = RequeueTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1414,7 @@ func (x *RequeueTaskResponse) String() string {
 func (*RequeueTaskResponse) ProtoMessage() {}
 
 func (x *RequeueTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1427,7 @@ func (x *RequeueTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequeueTaskResponse.ProtoReflect.Descriptor instead.
 func (*RequeueTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{23}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequeueTaskResponse) GetTask() *Task {
@@ -1342,7 +1449,7 @@ type ApproveTaskRequest struct {
 
 func (x *ApproveTaskRequest) Reset() {
 	*x = ApproveTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1461,7 @@ func (x *ApproveTaskRequest) String() string {
 func (*ApproveTaskRequest) ProtoMessage() {}
 
 func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1474,7 @@ func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskRequest.ProtoReflect.Descriptor instead.
 func (*ApproveTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{24}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApproveTaskRequest) GetRequestId() string {
@@ -1400,7 +1507,7 @@ type ApproveTaskResponse struct {
 
 func (x *ApproveTaskResponse) Reset() {
 	*x = ApproveTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1519,7 @@ func (x *ApproveTaskResponse) String() string {
 func (*ApproveTaskResponse) ProtoMessage() {}
 
 func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1532,7 @@ func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskResponse.ProtoReflect.Descriptor instead.
 func (*ApproveTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{25}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApproveTaskResponse) GetTask() *Task {
@@ -1445,7 +1552,7 @@ type ListDecisionsRequest struct {
 
 func (x *ListDecisionsRequest) Reset() {
 	*x = ListDecisionsRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1564,7 @@ func (x *ListDecisionsRequest) String() string {
 func (*ListDecisionsRequest) ProtoMessage() {}
 
 func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1577,7 @@ func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{26}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListDecisionsRequest) GetRequestId() string {
@@ -1497,7 +1604,7 @@ type ListDecisionsResponse struct {
 
 func (x *ListDecisionsResponse) Reset() {
 	*x = ListDecisionsResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1616,7 @@ func (x *ListDecisionsResponse) String() string {
 func (*ListDecisionsResponse) ProtoMessage() {}
 
 func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1629,7 @@ func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{27}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListDecisionsResponse) GetDecisions() []*Decision {
@@ -1552,7 +1659,7 @@ type TaskFilter struct {
 
 func (x *TaskFilter) Reset() {
 	*x = TaskFilter{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1671,7 @@ func (x *TaskFilter) String() string {
 func (*TaskFilter) ProtoMessage() {}
 
 func (x *TaskFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1684,7 @@ func (x *TaskFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFilter.ProtoReflect.Descriptor instead.
 func (*TaskFilter) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{28}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TaskFilter) GetTenant() string {
@@ -1654,7 +1761,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1773,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1786,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{29}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTasksRequest) GetFilter() *TaskFilter {
@@ -1714,7 +1821,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1833,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1846,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{30}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTasksResponse) GetTasks() []*Task {
@@ -1770,7 +1877,7 @@ type WatchTasksRequest struct {
 
 func (x *WatchTasksRequest) Reset() {
 	*x = WatchTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1889,7 @@ func (x *WatchTasksRequest) String() string {
 func (*WatchTasksRequest) ProtoMessage() {}
 
 func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1902,7 @@ func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksRequest.ProtoReflect.Descriptor instead.
 func (*WatchTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{31}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchTasksRequest) GetFilter() *TaskFilter {
@@ -1834,7 +1941,7 @@ type WatchTasksResponse struct {
 
 func (x *WatchTasksResponse) Reset() {
 	*x = WatchTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1953,7 @@ func (x *WatchTasksResponse) String() string {
 func (*WatchTasksResponse) ProtoMessage() {}
 
 func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1966,7 @@ func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksResponse.ProtoReflect.Descriptor instead.
 func (*WatchTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{32}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchTasksResponse) GetCommits() []*Commit {
@@ -1906,7 +2013,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2025,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2038,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{33}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Commit) GetShard() uint32 {
@@ -1991,7 +2098,17 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
-	"\rrequest_index\x18\x04 \x01(\x04R\frequestIndex\"\x8b\x01\n" +
+	"\rrequest_index\x18\x04 \x01(\x04R\frequestIndex\"\xde\x01\n" +
+	"\x15LockTaskArraysRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
+	"\alock_id\x18\x02 \x01(\x06R\x06lockId\x12@\n" +
+	"\x05sizes\x18\x03 \x03(\v2*.umbra.v1.LockTaskArraysRequest.SizesEntryR\x05sizes\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x1a8\n" +
+	"\n" +
+	"SizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x18\n" +
+	"\x16LockTaskArraysResponse\"\x8b\x01\n" +
 	"\x16SubmitTaskArrayRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12&\n" +
@@ -2113,13 +2230,15 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x0e.umbra.v1.TaskR\x05tasks\x12$\n" +
-	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\xbc\t\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\x91\n" +
+	"\n" +
 	"\vTaskService\x12G\n" +
 	"\n" +
 	"SubmitTask\x12\x1b.umbra.v1.SubmitTaskRequest\x1a\x1c.umbra.v1.SubmitTaskResponse\x12N\n" +
 	"\vSubmitTasks\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse(\x010\x01\x12N\n" +
 	"\x0fSubmitTaskBatch\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse\x12V\n" +
-	"\x0fSubmitTaskArray\x12 .umbra.v1.SubmitTaskArrayRequest\x1a!.umbra.v1.SubmitTaskArrayResponse\x12A\n" +
+	"\x0fSubmitTaskArray\x12 .umbra.v1.SubmitTaskArrayRequest\x1a!.umbra.v1.SubmitTaskArrayResponse\x12S\n" +
+	"\x0eLockTaskArrays\x12\x1f.umbra.v1.LockTaskArraysRequest\x1a .umbra.v1.LockTaskArraysResponse\x12A\n" +
 	"\bPlanTask\x12\x19.umbra.v1.PlanTaskRequest\x1a\x1a.umbra.v1.PlanTaskResponse\x12>\n" +
 	"\aGetTask\x12\x18.umbra.v1.GetTaskRequest\x1a\x19.umbra.v1.GetTaskResponse\x12J\n" +
 	"\vExplainTask\x12\x1c.umbra.v1.ExplainTaskRequest\x1a\x1d.umbra.v1.ExplainTaskResponse\x12G\n" +
@@ -2148,128 +2267,134 @@ func file_umbra_v1_task_service_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_task_service_proto_rawDescData
 }
 
-var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_umbra_v1_task_service_proto_goTypes = []any{
 	(*SubmitTaskRequest)(nil),       // 0: umbra.v1.SubmitTaskRequest
 	(*SubmitTaskResponse)(nil),      // 1: umbra.v1.SubmitTaskResponse
 	(*SubmitTasksRequest)(nil),      // 2: umbra.v1.SubmitTasksRequest
 	(*SubmitTasksResponse)(nil),     // 3: umbra.v1.SubmitTasksResponse
 	(*SubmitResult)(nil),            // 4: umbra.v1.SubmitResult
-	(*SubmitTaskArrayRequest)(nil),  // 5: umbra.v1.SubmitTaskArrayRequest
-	(*SubmitTaskArrayResponse)(nil), // 6: umbra.v1.SubmitTaskArrayResponse
-	(*GetRoutesRequest)(nil),        // 7: umbra.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),       // 8: umbra.v1.GetRoutesResponse
-	(*PlanTaskRequest)(nil),         // 9: umbra.v1.PlanTaskRequest
-	(*PlanTaskResponse)(nil),        // 10: umbra.v1.PlanTaskResponse
-	(*GetTaskRequest)(nil),          // 11: umbra.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),         // 12: umbra.v1.GetTaskResponse
-	(*ExplainTaskRequest)(nil),      // 13: umbra.v1.ExplainTaskRequest
-	(*ExplainTaskResponse)(nil),     // 14: umbra.v1.ExplainTaskResponse
-	(*CancelTaskRequest)(nil),       // 15: umbra.v1.CancelTaskRequest
-	(*CancelTaskResponse)(nil),      // 16: umbra.v1.CancelTaskResponse
-	(*CancelTasksRequest)(nil),      // 17: umbra.v1.CancelTasksRequest
-	(*CancelTasksResponse)(nil),     // 18: umbra.v1.CancelTasksResponse
-	(*TaskChanges)(nil),             // 19: umbra.v1.TaskChanges
-	(*UpdateTaskRequest)(nil),       // 20: umbra.v1.UpdateTaskRequest
-	(*UpdateTaskResponse)(nil),      // 21: umbra.v1.UpdateTaskResponse
-	(*RequeueTaskRequest)(nil),      // 22: umbra.v1.RequeueTaskRequest
-	(*RequeueTaskResponse)(nil),     // 23: umbra.v1.RequeueTaskResponse
-	(*ApproveTaskRequest)(nil),      // 24: umbra.v1.ApproveTaskRequest
-	(*ApproveTaskResponse)(nil),     // 25: umbra.v1.ApproveTaskResponse
-	(*ListDecisionsRequest)(nil),    // 26: umbra.v1.ListDecisionsRequest
-	(*ListDecisionsResponse)(nil),   // 27: umbra.v1.ListDecisionsResponse
-	(*TaskFilter)(nil),              // 28: umbra.v1.TaskFilter
-	(*ListTasksRequest)(nil),        // 29: umbra.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),       // 30: umbra.v1.ListTasksResponse
-	(*WatchTasksRequest)(nil),       // 31: umbra.v1.WatchTasksRequest
-	(*WatchTasksResponse)(nil),      // 32: umbra.v1.WatchTasksResponse
-	(*Commit)(nil),                  // 33: umbra.v1.Commit
-	nil,                             // 34: umbra.v1.CancelTasksRequest.LabelsEntry
-	nil,                             // 35: umbra.v1.TaskFilter.LabelsEntry
-	(*TaskSpec)(nil),                // 36: umbra.v1.TaskSpec
-	(*Task)(nil),                    // 37: umbra.v1.Task
-	(*Decision)(nil),                // 38: umbra.v1.Decision
-	(*Segment)(nil),                 // 39: umbra.v1.Segment
-	(*timestamppb.Timestamp)(nil),   // 40: google.protobuf.Timestamp
-	(Priority)(0),                   // 41: umbra.v1.Priority
-	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
-	(TaskState)(0),                  // 43: umbra.v1.TaskState
-	(Outcome)(0),                    // 44: umbra.v1.Outcome
-	(*Cell)(nil),                    // 45: umbra.v1.Cell
+	(*LockTaskArraysRequest)(nil),   // 5: umbra.v1.LockTaskArraysRequest
+	(*LockTaskArraysResponse)(nil),  // 6: umbra.v1.LockTaskArraysResponse
+	(*SubmitTaskArrayRequest)(nil),  // 7: umbra.v1.SubmitTaskArrayRequest
+	(*SubmitTaskArrayResponse)(nil), // 8: umbra.v1.SubmitTaskArrayResponse
+	(*GetRoutesRequest)(nil),        // 9: umbra.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),       // 10: umbra.v1.GetRoutesResponse
+	(*PlanTaskRequest)(nil),         // 11: umbra.v1.PlanTaskRequest
+	(*PlanTaskResponse)(nil),        // 12: umbra.v1.PlanTaskResponse
+	(*GetTaskRequest)(nil),          // 13: umbra.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),         // 14: umbra.v1.GetTaskResponse
+	(*ExplainTaskRequest)(nil),      // 15: umbra.v1.ExplainTaskRequest
+	(*ExplainTaskResponse)(nil),     // 16: umbra.v1.ExplainTaskResponse
+	(*CancelTaskRequest)(nil),       // 17: umbra.v1.CancelTaskRequest
+	(*CancelTaskResponse)(nil),      // 18: umbra.v1.CancelTaskResponse
+	(*CancelTasksRequest)(nil),      // 19: umbra.v1.CancelTasksRequest
+	(*CancelTasksResponse)(nil),     // 20: umbra.v1.CancelTasksResponse
+	(*TaskChanges)(nil),             // 21: umbra.v1.TaskChanges
+	(*UpdateTaskRequest)(nil),       // 22: umbra.v1.UpdateTaskRequest
+	(*UpdateTaskResponse)(nil),      // 23: umbra.v1.UpdateTaskResponse
+	(*RequeueTaskRequest)(nil),      // 24: umbra.v1.RequeueTaskRequest
+	(*RequeueTaskResponse)(nil),     // 25: umbra.v1.RequeueTaskResponse
+	(*ApproveTaskRequest)(nil),      // 26: umbra.v1.ApproveTaskRequest
+	(*ApproveTaskResponse)(nil),     // 27: umbra.v1.ApproveTaskResponse
+	(*ListDecisionsRequest)(nil),    // 28: umbra.v1.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil),   // 29: umbra.v1.ListDecisionsResponse
+	(*TaskFilter)(nil),              // 30: umbra.v1.TaskFilter
+	(*ListTasksRequest)(nil),        // 31: umbra.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),       // 32: umbra.v1.ListTasksResponse
+	(*WatchTasksRequest)(nil),       // 33: umbra.v1.WatchTasksRequest
+	(*WatchTasksResponse)(nil),      // 34: umbra.v1.WatchTasksResponse
+	(*Commit)(nil),                  // 35: umbra.v1.Commit
+	nil,                             // 36: umbra.v1.LockTaskArraysRequest.SizesEntry
+	nil,                             // 37: umbra.v1.CancelTasksRequest.LabelsEntry
+	nil,                             // 38: umbra.v1.TaskFilter.LabelsEntry
+	(*TaskSpec)(nil),                // 39: umbra.v1.TaskSpec
+	(*Task)(nil),                    // 40: umbra.v1.Task
+	(*Decision)(nil),                // 41: umbra.v1.Decision
+	(*Segment)(nil),                 // 42: umbra.v1.Segment
+	(*timestamppb.Timestamp)(nil),   // 43: google.protobuf.Timestamp
+	(Priority)(0),                   // 44: umbra.v1.Priority
+	(*durationpb.Duration)(nil),     // 45: google.protobuf.Duration
+	(TaskState)(0),                  // 46: umbra.v1.TaskState
+	(Outcome)(0),                    // 47: umbra.v1.Outcome
+	(*Cell)(nil),                    // 48: umbra.v1.Cell
 }
 var file_umbra_v1_task_service_proto_depIdxs = []int32{
-	36, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	37, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
+	39, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	40, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
 	0,  // 2: umbra.v1.SubmitTasksRequest.requests:type_name -> umbra.v1.SubmitTaskRequest
 	4,  // 3: umbra.v1.SubmitTasksResponse.results:type_name -> umbra.v1.SubmitResult
-	37, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
-	36, // 5: umbra.v1.SubmitTaskArrayRequest.spec:type_name -> umbra.v1.TaskSpec
-	37, // 6: umbra.v1.SubmitTaskArrayResponse.first_rejected:type_name -> umbra.v1.Task
-	36, // 7: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	38, // 8: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
-	39, // 9: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
-	37, // 10: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
-	37, // 11: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
-	38, // 12: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
-	37, // 13: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
-	34, // 14: umbra.v1.CancelTasksRequest.labels:type_name -> umbra.v1.CancelTasksRequest.LabelsEntry
-	40, // 15: umbra.v1.CancelTasksResponse.started_at:type_name -> google.protobuf.Timestamp
-	40, // 16: umbra.v1.TaskChanges.deadline:type_name -> google.protobuf.Timestamp
-	41, // 17: umbra.v1.TaskChanges.priority:type_name -> umbra.v1.Priority
-	42, // 18: umbra.v1.TaskChanges.max_duration:type_name -> google.protobuf.Duration
-	19, // 19: umbra.v1.UpdateTaskRequest.changes:type_name -> umbra.v1.TaskChanges
-	37, // 20: umbra.v1.UpdateTaskResponse.task:type_name -> umbra.v1.Task
-	19, // 21: umbra.v1.RequeueTaskRequest.changes:type_name -> umbra.v1.TaskChanges
-	37, // 22: umbra.v1.RequeueTaskResponse.task:type_name -> umbra.v1.Task
-	37, // 23: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
-	38, // 24: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
-	43, // 25: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
-	44, // 26: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
-	35, // 27: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
-	28, // 28: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	37, // 29: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
-	28, // 30: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	33, // 31: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
-	40, // 32: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
-	37, // 33: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
-	45, // 34: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
-	0,  // 35: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
-	2,  // 36: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
-	2,  // 37: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
-	5,  // 38: umbra.v1.TaskService.SubmitTaskArray:input_type -> umbra.v1.SubmitTaskArrayRequest
-	9,  // 39: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
-	11, // 40: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
-	13, // 41: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
-	15, // 42: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
-	17, // 43: umbra.v1.TaskService.CancelTasks:input_type -> umbra.v1.CancelTasksRequest
-	20, // 44: umbra.v1.TaskService.UpdateTask:input_type -> umbra.v1.UpdateTaskRequest
-	22, // 45: umbra.v1.TaskService.RequeueTask:input_type -> umbra.v1.RequeueTaskRequest
-	24, // 46: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
-	26, // 47: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
-	29, // 48: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
-	31, // 49: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
-	7,  // 50: umbra.v1.TaskService.GetRoutes:input_type -> umbra.v1.GetRoutesRequest
-	1,  // 51: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
-	3,  // 52: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
-	3,  // 53: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
-	6,  // 54: umbra.v1.TaskService.SubmitTaskArray:output_type -> umbra.v1.SubmitTaskArrayResponse
-	10, // 55: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
-	12, // 56: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
-	14, // 57: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
-	16, // 58: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
-	18, // 59: umbra.v1.TaskService.CancelTasks:output_type -> umbra.v1.CancelTasksResponse
-	21, // 60: umbra.v1.TaskService.UpdateTask:output_type -> umbra.v1.UpdateTaskResponse
-	23, // 61: umbra.v1.TaskService.RequeueTask:output_type -> umbra.v1.RequeueTaskResponse
-	25, // 62: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
-	27, // 63: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
-	30, // 64: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
-	32, // 65: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
-	8,  // 66: umbra.v1.TaskService.GetRoutes:output_type -> umbra.v1.GetRoutesResponse
-	51, // [51:67] is the sub-list for method output_type
-	35, // [35:51] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	40, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
+	36, // 5: umbra.v1.LockTaskArraysRequest.sizes:type_name -> umbra.v1.LockTaskArraysRequest.SizesEntry
+	39, // 6: umbra.v1.SubmitTaskArrayRequest.spec:type_name -> umbra.v1.TaskSpec
+	40, // 7: umbra.v1.SubmitTaskArrayResponse.first_rejected:type_name -> umbra.v1.Task
+	39, // 8: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	41, // 9: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
+	42, // 10: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
+	40, // 11: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
+	40, // 12: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
+	41, // 13: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
+	40, // 14: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
+	37, // 15: umbra.v1.CancelTasksRequest.labels:type_name -> umbra.v1.CancelTasksRequest.LabelsEntry
+	43, // 16: umbra.v1.CancelTasksResponse.started_at:type_name -> google.protobuf.Timestamp
+	43, // 17: umbra.v1.TaskChanges.deadline:type_name -> google.protobuf.Timestamp
+	44, // 18: umbra.v1.TaskChanges.priority:type_name -> umbra.v1.Priority
+	45, // 19: umbra.v1.TaskChanges.max_duration:type_name -> google.protobuf.Duration
+	21, // 20: umbra.v1.UpdateTaskRequest.changes:type_name -> umbra.v1.TaskChanges
+	40, // 21: umbra.v1.UpdateTaskResponse.task:type_name -> umbra.v1.Task
+	21, // 22: umbra.v1.RequeueTaskRequest.changes:type_name -> umbra.v1.TaskChanges
+	40, // 23: umbra.v1.RequeueTaskResponse.task:type_name -> umbra.v1.Task
+	40, // 24: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
+	41, // 25: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
+	46, // 26: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
+	47, // 27: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
+	38, // 28: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
+	30, // 29: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	40, // 30: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
+	30, // 31: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	35, // 32: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
+	43, // 33: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
+	40, // 34: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
+	48, // 35: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
+	0,  // 36: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
+	2,  // 37: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
+	2,  // 38: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
+	7,  // 39: umbra.v1.TaskService.SubmitTaskArray:input_type -> umbra.v1.SubmitTaskArrayRequest
+	5,  // 40: umbra.v1.TaskService.LockTaskArrays:input_type -> umbra.v1.LockTaskArraysRequest
+	11, // 41: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
+	13, // 42: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
+	15, // 43: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
+	17, // 44: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
+	19, // 45: umbra.v1.TaskService.CancelTasks:input_type -> umbra.v1.CancelTasksRequest
+	22, // 46: umbra.v1.TaskService.UpdateTask:input_type -> umbra.v1.UpdateTaskRequest
+	24, // 47: umbra.v1.TaskService.RequeueTask:input_type -> umbra.v1.RequeueTaskRequest
+	26, // 48: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
+	28, // 49: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
+	31, // 50: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
+	33, // 51: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
+	9,  // 52: umbra.v1.TaskService.GetRoutes:input_type -> umbra.v1.GetRoutesRequest
+	1,  // 53: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
+	3,  // 54: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
+	3,  // 55: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
+	8,  // 56: umbra.v1.TaskService.SubmitTaskArray:output_type -> umbra.v1.SubmitTaskArrayResponse
+	6,  // 57: umbra.v1.TaskService.LockTaskArrays:output_type -> umbra.v1.LockTaskArraysResponse
+	12, // 58: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
+	14, // 59: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
+	16, // 60: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
+	18, // 61: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
+	20, // 62: umbra.v1.TaskService.CancelTasks:output_type -> umbra.v1.CancelTasksResponse
+	23, // 63: umbra.v1.TaskService.UpdateTask:output_type -> umbra.v1.UpdateTaskResponse
+	25, // 64: umbra.v1.TaskService.RequeueTask:output_type -> umbra.v1.RequeueTaskResponse
+	27, // 65: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
+	29, // 66: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
+	32, // 67: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
+	34, // 68: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
+	10, // 69: umbra.v1.TaskService.GetRoutes:output_type -> umbra.v1.GetRoutesResponse
+	53, // [53:70] is the sub-list for method output_type
+	36, // [36:53] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_service_proto_init() }
@@ -2285,7 +2410,7 @@ func file_umbra_v1_task_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_service_proto_rawDesc), len(file_umbra_v1_task_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

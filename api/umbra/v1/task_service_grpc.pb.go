@@ -23,6 +23,7 @@ const (
 	TaskService_SubmitTasks_FullMethodName     = "/umbra.v1.TaskService/SubmitTasks"
 	TaskService_SubmitTaskBatch_FullMethodName = "/umbra.v1.TaskService/SubmitTaskBatch"
 	TaskService_SubmitTaskArray_FullMethodName = "/umbra.v1.TaskService/SubmitTaskArray"
+	TaskService_LockTaskArrays_FullMethodName  = "/umbra.v1.TaskService/LockTaskArrays"
 	TaskService_PlanTask_FullMethodName        = "/umbra.v1.TaskService/PlanTask"
 	TaskService_GetTask_FullMethodName         = "/umbra.v1.TaskService/GetTask"
 	TaskService_ExplainTask_FullMethodName     = "/umbra.v1.TaskService/ExplainTask"
@@ -52,6 +53,9 @@ type TaskServiceClient interface {
 	SubmitTaskBatch(ctx context.Context, in *SubmitTasksRequest, opts ...grpc.CallOption) (*SubmitTasksResponse, error)
 	// SubmitTaskArray submits the tasks ID-0 to ID-(size-1) from one spec. A repeated call completes an interrupted one.
 	SubmitTaskArray(ctx context.Context, in *SubmitTaskArrayRequest, opts ...grpc.CallOption) (*SubmitTaskArrayResponse, error)
+	// LockTaskArrays makes other submissions of the arrays' request IDs get resource_exhausted, for 15 s after its last call.
+	// SubmitTaskArray does so by itself. A client that submits the tasks separately calls it before it checks that the IDs are unused.
+	LockTaskArrays(ctx context.Context, in *LockTaskArraysRequest, opts ...grpc.CallOption) (*LockTaskArraysResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(ctx context.Context, in *PlanTaskRequest, opts ...grpc.CallOption) (*PlanTaskResponse, error)
 	GetTask(ctx context.Context, in *GetTaskRequest, opts ...grpc.CallOption) (*GetTaskResponse, error)
@@ -120,6 +124,16 @@ func (c *taskServiceClient) SubmitTaskArray(ctx context.Context, in *SubmitTaskA
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SubmitTaskArrayResponse)
 	err := c.cc.Invoke(ctx, TaskService_SubmitTaskArray_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *taskServiceClient) LockTaskArrays(ctx context.Context, in *LockTaskArraysRequest, opts ...grpc.CallOption) (*LockTaskArraysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LockTaskArraysResponse)
+	err := c.cc.Invoke(ctx, TaskService_LockTaskArrays_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -270,6 +284,9 @@ type TaskServiceServer interface {
 	SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error)
 	// SubmitTaskArray submits the tasks ID-0 to ID-(size-1) from one spec. A repeated call completes an interrupted one.
 	SubmitTaskArray(context.Context, *SubmitTaskArrayRequest) (*SubmitTaskArrayResponse, error)
+	// LockTaskArrays makes other submissions of the arrays' request IDs get resource_exhausted, for 15 s after its last call.
+	// SubmitTaskArray does so by itself. A client that submits the tasks separately calls it before it checks that the IDs are unused.
+	LockTaskArrays(context.Context, *LockTaskArraysRequest) (*LockTaskArraysResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error)
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
@@ -312,6 +329,9 @@ func (UnimplementedTaskServiceServer) SubmitTaskBatch(context.Context, *SubmitTa
 }
 func (UnimplementedTaskServiceServer) SubmitTaskArray(context.Context, *SubmitTaskArrayRequest) (*SubmitTaskArrayResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SubmitTaskArray not implemented")
+}
+func (UnimplementedTaskServiceServer) LockTaskArrays(context.Context, *LockTaskArraysRequest) (*LockTaskArraysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LockTaskArrays not implemented")
 }
 func (UnimplementedTaskServiceServer) PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanTask not implemented")
@@ -427,6 +447,24 @@ func _TaskService_SubmitTaskArray_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TaskServiceServer).SubmitTaskArray(ctx, req.(*SubmitTaskArrayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TaskService_LockTaskArrays_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockTaskArraysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).LockTaskArrays(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_LockTaskArrays_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).LockTaskArrays(ctx, req.(*LockTaskArraysRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -658,6 +696,10 @@ var TaskService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SubmitTaskArray",
 			Handler:    _TaskService_SubmitTaskArray_Handler,
+		},
+		{
+			MethodName: "LockTaskArrays",
+			Handler:    _TaskService_LockTaskArrays_Handler,
 		},
 		{
 			MethodName: "PlanTask",

@@ -157,6 +157,7 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_SyncQuota
 	//	*Command_GiveQuota
+	//	*Command_LockArrays
 	//	*Command_PutSettings
 	//	*Command_Register
 	//	*Command_Report
@@ -332,6 +333,15 @@ func (x *Command) GetGiveQuota() *GiveQuotaCommand {
 	return nil
 }
 
+func (x *Command) GetLockArrays() *LockArraysCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LockArrays); ok {
+			return x.LockArrays
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPutSettings() *SettingsCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_PutSettings); ok {
@@ -499,6 +509,10 @@ type Command_GiveQuota struct {
 	GiveQuota *GiveQuotaCommand `protobuf:"bytes,241,opt,name=give_quota,json=giveQuota,proto3,oneof"`
 }
 
+type Command_LockArrays struct {
+	LockArrays *LockArraysCommand `protobuf:"bytes,242,opt,name=lock_arrays,json=lockArrays,proto3,oneof"`
+}
+
 type Command_PutSettings struct {
 	PutSettings *SettingsCommand `protobuf:"bytes,11,opt,name=put_settings,json=putSettings,proto3,oneof"`
 }
@@ -575,6 +589,8 @@ func (*Command_SetQuota) isCommand_Kind() {}
 func (*Command_SyncQuota) isCommand_Kind() {}
 
 func (*Command_GiveQuota) isCommand_Kind() {}
+
+func (*Command_LockArrays) isCommand_Kind() {}
 
 func (*Command_PutSettings) isCommand_Kind() {}
 
@@ -1788,7 +1804,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xea\v\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/array_lock.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xaf\f\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1807,7 +1823,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_quota\x18\xf0\x01 \x01(\v2\x1e.umbra.ledger.SyncQuotaCommandH\x00R\tsyncQuota\x12@\n" +
 	"\n" +
-	"give_quota\x18\xf1\x01 \x01(\v2\x1e.umbra.ledger.GiveQuotaCommandH\x00R\tgiveQuota\x12B\n" +
+	"give_quota\x18\xf1\x01 \x01(\v2\x1e.umbra.ledger.GiveQuotaCommandH\x00R\tgiveQuota\x12C\n" +
+	"\vlock_arrays\x18\xf2\x01 \x01(\v2\x1f.umbra.ledger.LockArraysCommandH\x00R\n" +
+	"lockArrays\x12B\n" +
 	"\fput_settings\x18\v \x01(\v2\x1d.umbra.ledger.SettingsCommandH\x00R\vputSettings\x128\n" +
 	"\bregister\x18\f \x01(\v2\x1a.umbra.ledger.RegistrationH\x00R\bregister\x12.\n" +
 	"\x06report\x18\r \x01(\v2\x14.umbra.ledger.ReportH\x00R\x06report\x12;\n" +
@@ -1975,20 +1993,21 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*Quota)(nil),                // 21: umbra.ledger.Quota
 	(*SyncQuotaCommand)(nil),     // 22: umbra.ledger.SyncQuotaCommand
 	(*GiveQuotaCommand)(nil),     // 23: umbra.ledger.GiveQuotaCommand
-	(*Registration)(nil),         // 24: umbra.ledger.Registration
-	(*Report)(nil),               // 25: umbra.ledger.Report
-	(*Spec)(nil),                 // 26: umbra.ledger.Spec
-	(*Ownership)(nil),            // 27: umbra.ledger.Ownership
-	(*Cancellation)(nil),         // 28: umbra.ledger.Cancellation
-	(*Amendment)(nil),            // 29: umbra.ledger.Amendment
-	(*Telemetry)(nil),            // 30: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 31: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 32: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 33: umbra.ledger.Setting
-	(*Content)(nil),              // 34: umbra.ledger.Content
-	(*Receipt)(nil),              // 35: umbra.ledger.Receipt
-	(*Task)(nil),                 // 36: umbra.ledger.Task
-	(*Object)(nil),               // 37: umbra.ledger.Object
+	(*LockArraysCommand)(nil),    // 24: umbra.ledger.LockArraysCommand
+	(*Registration)(nil),         // 25: umbra.ledger.Registration
+	(*Report)(nil),               // 26: umbra.ledger.Report
+	(*Spec)(nil),                 // 27: umbra.ledger.Spec
+	(*Ownership)(nil),            // 28: umbra.ledger.Ownership
+	(*Cancellation)(nil),         // 29: umbra.ledger.Cancellation
+	(*Amendment)(nil),            // 30: umbra.ledger.Amendment
+	(*Telemetry)(nil),            // 31: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 32: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 33: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 34: umbra.ledger.Setting
+	(*Content)(nil),              // 35: umbra.ledger.Content
+	(*Receipt)(nil),              // 36: umbra.ledger.Receipt
+	(*Task)(nil),                 // 37: umbra.ledger.Task
+	(*Object)(nil),               // 38: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
@@ -2004,40 +2023,41 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	21, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
 	22, // 11: umbra.ledger.Command.sync_quota:type_name -> umbra.ledger.SyncQuotaCommand
 	23, // 12: umbra.ledger.Command.give_quota:type_name -> umbra.ledger.GiveQuotaCommand
-	13, // 13: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	24, // 14: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	25, // 15: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	14, // 16: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	12, // 17: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
-	0,  // 18: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	5,  // 19: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
-	6,  // 20: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
-	6,  // 21: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
-	11, // 22: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	26, // 23: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	27, // 24: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
-	28, // 25: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
-	3,  // 26: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
-	29, // 27: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
-	3,  // 28: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	9,  // 29: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	30, // 30: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	31, // 31: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	32, // 32: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 33: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	16, // 34: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	17, // 35: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	15, // 36: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	34, // 37: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	35, // 38: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 39: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	36, // 40: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	37, // 41: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 13: umbra.ledger.Command.lock_arrays:type_name -> umbra.ledger.LockArraysCommand
+	13, // 14: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	25, // 15: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	26, // 16: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	14, // 17: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	12, // 18: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	0,  // 19: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
+	5,  // 20: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
+	6,  // 21: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
+	6,  // 22: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
+	11, // 23: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
+	27, // 24: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	28, // 25: umbra.ledger.SubmitCommand.ownership:type_name -> umbra.ledger.Ownership
+	29, // 26: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	3,  // 27: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
+	30, // 28: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	3,  // 29: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 30: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	31, // 31: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	32, // 32: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	33, // 33: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	34, // 34: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 35: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 36: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 37: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	35, // 38: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	36, // 39: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 40: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	37, // 41: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	38, // 42: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -2045,6 +2065,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 	if File_ledger_ledgerpb_command_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_array_lock_proto_init()
 	file_ledger_ledgerpb_ledger_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_report_proto_init()
@@ -2060,6 +2081,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_SyncQuota)(nil),
 		(*Command_GiveQuota)(nil),
+		(*Command_LockArrays)(nil),
 		(*Command_PutSettings)(nil),
 		(*Command_Register)(nil),
 		(*Command_Report)(nil),

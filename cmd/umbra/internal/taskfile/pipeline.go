@@ -58,12 +58,15 @@ func (r *fileReader) applyArrayElement(task *Task, mapping *yaml.Node, isInSpec 
 
 // ExpandArrays replaces each array among tasks, which are finished, by its tasks, and each reference to one by references to all of them.
 func ExpandArrays(tasks []*Task) ([]*Task, error) {
-	sizes := map[string]uint32{}
+	sizes, plainTasks := map[string]uint32{}, map[string]*Task{}
 	for _, task := range tasks {
 		if size, isRepeated := sizes[task.RequestID]; isRepeated && size != task.arraySize {
 			return nil, fmt.Errorf("%s: the ID %q is also that of an earlier task or array", task.Origin, task.RequestID)
 		}
 		sizes[task.RequestID] = task.arraySize
+		if task.arraySize == 0 && task.Spec.Array == nil {
+			plainTasks[task.RequestID] = task
+		}
 	}
 	var expanded []*Task
 	totalCount := 0
@@ -92,6 +95,9 @@ func ExpandArrays(tasks []*Task) ([]*Task, error) {
 		array := &umbrav1.SubmitTaskArrayRequest{RequestId: task.RequestID, Spec: task.Spec, Size: task.arraySize}
 		for index := range task.arraySize {
 			element, request := *task, client.MakeArrayElement(array, index)
+			if rival := plainTasks[request.RequestId]; rival != nil {
+				return nil, fmt.Errorf("%s: the ID %q is also that of index %d of the array %q", rival.Origin, rival.RequestID, index, task.RequestID)
+			}
 			element.RequestID, element.Spec = request.RequestId, request.Spec
 			expanded = append(expanded, &element)
 		}

@@ -60,8 +60,9 @@ func TestOversizedArraysAreRefused(t *testing.T) {
 
 func TestAmbiguousArraysAreRefused(t *testing.T) {
 	for file, expected := range map[string]string{
-		"- {array: {size: 3}}":           `write "array: 3"`,
-		"- {id: a, array: 2}\n- {id: a}": `line 4: the ID "a" is also`,
+		"- {array: {size: 3}}":             `write "array: 3"`,
+		"- {id: a, array: 2}\n- {id: a}":   `line 4: the ID "a" is also`,
+		"- {id: a, array: 2}\n- {id: a-1}": `line 4: the ID "a-1" is also that of index 1`,
 	} {
 		if _, err := expandFile(file); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error = %v, expected %q", file, err, expected)
