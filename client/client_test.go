@@ -31,6 +31,8 @@ type fakeServer struct {
 	callCount atomic.Int64
 	getTask   func(context.Context) (*umbrav1.Task, error)
 	getRoutes func() *umbrav1.GetRoutesResponse
+	// isCurrent is false for a server of release 0.1.0.
+	isCurrent bool
 	// isPaused makes SubmitTasks answer nothing.
 	isPaused   bool
 	backups    umbrav1.BackupServiceServer
@@ -79,6 +81,8 @@ func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 		}
 		if fake.cluster != nil {
 			umbrav1.RegisterClusterServiceServer(server, fake.cluster)
+		} else if fake.isCurrent {
+			umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
 		}
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)

@@ -88,6 +88,8 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 	pool.addResendCredits(maxResendCredits)
 	pool.latency.Store(int64(maxSilenceTimeout / 4))
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
+	releases := newReleaseChecker(len(addresses))
+	options = append(options, grpc.WithChainUnaryInterceptor(releases.interceptCall), grpc.WithChainStreamInterceptor(releases.interceptStream))
 	ctx, cancel := context.WithCancel(context.Background())
 	pool.stopRefresh = cancel
 	// Only another server can report a revocation.

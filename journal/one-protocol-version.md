@@ -8,7 +8,7 @@ binary. A new task lifecycle would have had to run beside the old one.
 ## Decision
 
 An upgrade to another protocol version stops every node. The gates, the agents' capability flags, the relay of inputs through
-servers and the clients' checks for old servers are deleted. Every reader of stored data stays.
+servers and the clients' fallbacks for old servers are deleted. Every reader of stored data stays.
 
 The version is part of the ALPN names that nodes negotiate, so both ends check it in one function before any message.
 
@@ -26,3 +26,8 @@ waits, and two tests of backplane budgets needed the intervals of recovery point
 
 A cluster of 0.1.0 has no sealing key until every server has started. It used to store `env` values in plain text meanwhile, and now
 answers such a submission with `unavailable`.
+
+## A wrong deletion
+
+`client/release.go` was deleted with the gates. A tester then ran the new command line against a server of 0.1.0, which skips
+unknown fields: `task cancel --group` cancelled every task of the tenant. The file refuses an old server, and lets none run, so it is back.
