@@ -26,6 +26,14 @@ const ReadingValidity = 4 * time.Second
 // DefaultCoreMilliwatts is the draw of one busy core, unless a CellReading states another.
 const DefaultCoreMilliwatts = 7_500
 
+// Each cell reserves an overhead for its agent, with which jobs are still saved and moved after any cut.
+const (
+	OverheadPowerMilliwatts = 2_000
+	// OverheadReceiveMilliwatts is transfer heat, without which a cell could not even receive the answers to what it sends.
+	OverheadReceiveMilliwatts = 1_000
+	OverheadHeatMilliwatts    = OverheadPowerMilliwatts + OverheadReceiveMilliwatts
+)
+
 // Node is a hardware node. While it is open, it renews its certificate and follows the cluster's servers.
 type Node struct {
 	// Telemetry fails over and retries, as the calls of package client do.

@@ -19,6 +19,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Indexes that bound the cost of a decision | [planner-cost](planner-cost.md) | `planner` | Current |
 | Committing a cut of the whole fleet | [cut-latency](cut-latency.md) | `planner` | Current |
 | Five resources share one timeline | [resource-vector](resource-vector.md) | `timeline` | Current |
+| Saves reserve link time and power | [metered-saves](metered-saves.md) | `timeline`, `agent` | Current |
 | Moving a job, or letting it wait | [unsaved-work](unsaved-work.md) | `planner` | Current |
 | Dependencies, arrays and changes to a task | [pipelines](pipelines.md) | `planner/dependency` | Current |
 | What a job gets beyond its duration | [overruns](overruns.md) | `planner` | Current |

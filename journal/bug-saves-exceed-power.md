@@ -1,6 +1,6 @@
 # Saves draw power that no budget holds
 
-**Found by** a review of the known issues. It is open, as `saves-exceed-power`.
+**Found by** a review of the known issues. It was open as `saves-exceed-power` until [a third attempt](metered-saves.md).
 
 **Cause.** The agent hashes, stores and sends a moving job's state at full speed, and no reservation covers that CPU time.
 

@@ -73,3 +73,9 @@ The simulator did not publish at a rise, and with the rule alone goodput fell fr
 The cells of a cut were drafted on 8 goroutines, from shallow copies of the planner. That was safe only while no drafted path
 wrote a cache. It is deleted; "Plan every resource on the timeline, by priority and share" is the first commit without it.
 `BenchmarkCut` took 108, 129 and 216 ms with it and 145, 179 and 139 without, on a busy machine, and takes 176, 187 and 206 with the vector.
+
+## An array instead of fields
+
+Devices need more resources, so the footprint became an array that `timeline.Resource` indexes. Power and heat stay fields, since they alone
+are compressible. The guess was that loops, which Go does not unroll, would cost as much again. `BenchmarkTaskLifecycle` on 640 cells,
+with both binaries running at once, took 12.27, 12.05 and 11.38 µs before, and 12.34, 12.14 and 12.19 after. Goodput on `wave`, seed 1, was identical.

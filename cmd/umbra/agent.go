@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/internal/agent"
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 )
@@ -79,6 +80,7 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}
+	config.CPULimiter = cpulimit.Process
 	config.BeginWork = newMaxProcsController(len(config.Credentials.Identity().Cells)).beginWork
 	for {
 		if err = serveCells(command.Context(), config, options); !errors.Is(err, agent.ErrPlatformMoved) {

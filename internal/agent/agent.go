@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
@@ -76,6 +77,8 @@ type Config struct {
 	Disk checkpoint.DiskFaults
 	// ReachPoint is called at each step of a move, and may block.
 	ReachPoint func(context.Context, fault.Point, fault.Move)
+	// CPULimiter holds saves and transfers to the power that they may draw. It is nil if the process runs more than the agent.
+	CPULimiter *cpulimit.Limiter
 	// BeginWork is called before work on byteCount bytes of data, and its result afterwards.
 	BeginWork func(byteCount int64) (endWork func())
 	Logger    *slog.Logger
@@ -103,6 +106,9 @@ type agent struct {
 	timers         timerQueue
 	connectionPool *checkpoint.ConnectionPool
 	writeBacklog   writeBacklog
+	// allowedMillicores sums the allowances of the cells, and imageSlot is the semaphore of acquirePower.
+	allowedMillicores atomic.Int64
+	imageSlot         chan struct{}
 	// renewalDue asks for an early check of the credentials.
 	renewalDue wait.Signal
 	// goroutines tracks everything that Run waits for.
@@ -135,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 	a.timers.changed, a.renewalDue = wait.NewSignal(), wait.NewSignal()
 	a.writeBacklog.sampledAt = a.startedAt
 	a.lease.agent = a
+	a.imageSlot = make(chan struct{}, 1)
 	a.connectionPool = newConnectionPool(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
@@ -146,6 +153,8 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
 	a.goroutines.Go(a.lease.run)
+	a.goroutines.Go(a.runCPUMeter)
+	a.goroutines.Go(a.reportMeasurements)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
 	if a.AwaitEngine != nil {

@@ -42,6 +42,8 @@ type cell struct {
 	reportedHeat atomic.Int64
 	// corePower is the sensed draw of one busy core, or 0.
 	corePower atomic.Int64
+	// isOverheadInSafetyShare is CellReading.safety_share_includes_agent of the last reading.
+	isOverheadInSafetyShare atomic.Bool
 	// shortageCount counts the probes that have found the disk without free space.
 	shortageCount atomic.Int64
 	// timerAt and timerIndex are guarded by the timer queue's mutex.
@@ -58,6 +60,7 @@ type cell struct {
 	hasLease   bool
 	draw       core.Draw
 	isYielding bool
+	allowance  allowance
 	cancels    map[*core.Operation]context.CancelFunc
 	workspaces map[uint64]*workspace
 	// advanced, if not nil, is closed by the next advanceCore.
@@ -130,6 +133,7 @@ func (c *cell) advanceCore(now int64) {
 	c.core.SetRecentBytes(max(c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)))
 	c.core.Advance(now)
 	c.setReceiveLimit(computeReceiveLimit(reading, c.core.GetFreeHeat()))
+	c.updateAllowance(now, reading)
 	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {
 		c.agent.timers.schedule(c, wakeAt)
 	}
@@ -192,7 +196,9 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		defer cancel()
 		defer c.agent.BeginWork(operation.DataBytes)()
 		startedAt := time.Now()
+		releasePower := c.acquirePower(ctx, operation)
 		result := c.runOperation(ctx, operation)
+		releasePower()
 		c.recordOperation(ctx, operation, result, time.Since(startedAt))
 		c.applyInput(func(now int64) {
 			// A failure that the shutdown may have caused must not count. The core may still cancel such an operation.

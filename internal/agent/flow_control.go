@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 )
 
 const (
 	unlimitedBytes = math.MaxInt64
-	// Heat is metered in whole watts. Reception may always cause minReceiveHeat milliwatts,
-	// so that a cell without free heat can still answer a handshake and send its checkpoints.
-	minReceiveHeat = 999
+	// minReceiveHeat is the heat of the reception that the overhead covers.
+	minReceiveHeat = hardware.OverheadReceiveMilliwatts - 1
 	// excessPollInterval is how often a cell asks whether it still has more bytes in its last second than its limit.
 	excessPollInterval = 100 * time.Millisecond
 )

@@ -1,12 +1,10 @@
 package agent
 
 import (
-	"cmp"
 	"math"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -35,7 +33,7 @@ func (m *programMeter) addUsage(usage driver.Usage) {
 }
 
 func (c *cell) computeCoreCount(milliwatts int64) float64 {
-	return float64(milliwatts) / float64(cmp.Or(c.corePower.Load(), hardware.DefaultCoreMilliwatts))
+	return float64(milliwatts) / float64(c.getCorePower())
 }
 
 // grantPower gives an instance its share. A program is limited to the cores that the share pays for, and the sensor is told what it uses.
@@ -46,9 +44,7 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		return
 	}
 	grantedMilliwatts := int64(math.Round(share * float64(w.job.Task.Spec.Power)))
-	if grantedMilliwatts > 0 { // A suspension stops the program anyway, and must not cancel its debt.
-		instance.SetCoreLimit(c.computeCoreCount(grantedMilliwatts))
-	}
+	c.setProgramGrant(w.taskID, instance, grantedMilliwatts)
 	w.instance.SetPowerShare(share)
 	usage, _ := instance.GetUsage()
 	s := c.agent.sensor

@@ -205,9 +205,11 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
 		c.corePower.Store(max(0, sensed.CorePowerMilliwatts))
 		c.isReadingUnavailable.Store(sensed.Unavailable)
+		c.isOverheadInSafetyShare.Store(sensed.SafetyShareIncludesAgent)
+		overheadPower, overheadHeat := c.getReservedOverhead()
 		c.setReading(core.Reading{
-			Power:    subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts),
-			Heat:     subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts),
+			Power:    max(0, subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts)-overheadPower),
+			Heat:     max(0, subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts)-overheadHeat),
 			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts,
 		})
 	}
@@ -290,7 +292,7 @@ func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 		c.reportedHeat.Store(max(c.reportedHeat.Load(), c.pendingDraw.Heat))
 		request.Draws = append(request.Draws, &umbrav1.CellDraw{
 			Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat, MaxReceivedBytes: c.flowControl.takeLimit(),
-			Programs: s.listProgramLoads(c),
+			Programs: s.listProgramLoads(c), Agent: c.allowance.load.Load(),
 		})
 	}
 	return request

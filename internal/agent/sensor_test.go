@@ -91,7 +91,7 @@ func startFakeSensor(t *testing.T) *fakeSensor {
 func (f *fakeSensor) sendReading(confirmedNumber uint64) {
 	f.responses <- &umbrav1.SenseResponse{
 		ConfirmedNumber: confirmedNumber, Readings: []*umbrav1.CellReading{{
-			Cell: testCellName, PowerLimitMilliwatts: 10 * testJobPower,
+			Cell: testCellName, PowerLimitMilliwatts: 10 * testJobPower, SafetyShareIncludesAgent: true,
 			HeatLimitMilliwatts: testHeatLimit, TransferHeatMilliwatts: testHeatLimit, BackplaneBitsPerSecond: 8 * testLinkRate,
 		}},
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
@@ -297,6 +298,7 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 	for err == nil && offset < end {
 		offset = offset / t.chunkSize * t.chunkSize
 		block := scratch.resize(int(min(max(blockBytes, t.chunkSize), end-offset)))
+		cpulimit.Process.Wait(len(block))
 		readCount, readErr := file.ReadAt(block, offset)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return readErr

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 // EIO may come from a bad sector, but also from a reset controller or a path that is failing
@@ -57,6 +59,7 @@ func (s *Store) readStoredFile(path string) ([]byte, error) {
 
 // ReadAt implements io.ReaderAt. Its error is [ErrCorrupt] if the data has long been unreadable.
 func (f storedFile) ReadAt(data []byte, offset int64) (int, error) {
+	cpulimit.Process.Wait(len(data))
 	count, err := f.store.readAt(f.File, data, offset)
 	return count, f.store.recordRead(readRange{f.Name(), offset, len(data)}, err)
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 const (
@@ -144,6 +146,7 @@ func (w *writer) addChunks(chunks []chunk, data []byte) error {
 	if len(chunks) == 0 {
 		return nil
 	}
+	cpulimit.Process.Wait(len(data))
 	p := <-w.openPacks
 	defer func() { w.openPacks <- p }()
 	chunks, data = w.removeAdded(chunks, data)

@@ -106,14 +106,23 @@ func IsSchedulable(cell *ledgerpb.Cell) bool {
 	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !MustMoveJobs(cell)
 }
 
-// ComputeCustomerLimits returns the cell's capacity, and its limits less its safety
-// share. A limit below the safety share leaves customers zero.
+// GetPlatformLoad returns what the cell reserves before any job: its safety share and its agent's overhead.
+func GetPlatformLoad(cell *ledgerpb.Cell) timeline.Load {
+	return timeline.Load{
+		Power: cell.Telemetry.GetSafetyPower() + cell.Agent.GetOverheadPower(),
+		Heat:  cell.Telemetry.GetSafetyHeat() + cell.Agent.GetOverheadHeat(),
+	}
+}
+
+// ComputeCustomerLimits returns the cell's capacity, and its limits less
+// GetPlatformLoad. A limit below that load leaves customers zero.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
 	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
+	platformLoad := GetPlatformLoad(cell)
 	for index, step := range cell.Limits {
 		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{
-			Power: max(0, step.Power-cell.Telemetry.GetSafetyPower()),
-			Heat:  max(0, step.Heat-cell.Telemetry.GetSafetyHeat()),
+			Power: max(0, step.Power-platformLoad.Power),
+			Heat:  max(0, step.Heat-platformLoad.Heat),
 		})}
 	}
 	return excludeMaintenance(limits, cell.MaintenanceWindows)

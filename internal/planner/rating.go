@@ -127,7 +127,7 @@ func computeRating(cell *ledgerpb.Cell) timeline.Load {
 	telemetry := cell.Telemetry
 	highest := findHighestLimit(cell.Limits).Max(timeline.Load{Power: telemetry.GetRatedPower(), Heat: telemetry.GetRatedHeat()})
 	if highest.Power > 0 && highest.Heat > 0 {
-		safety := getLowestSafety(telemetry)
+		safety := getLowestSafety(telemetry).Plus(timeline.Load{Power: cell.Agent.GetOverheadPower(), Heat: cell.Agent.GetOverheadHeat()})
 		rating.Power, rating.Heat = max(0, highest.Power-safety.Power), max(0, highest.Heat-safety.Heat)
 	}
 	return rating

@@ -57,7 +57,7 @@ func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChan
 		}
 	} else {
 		for _, step := range cell.Limits {
-			addStep(step.Start, step.Power-cell.Telemetry.GetSafetyPower())
+			addStep(step.Start, step.Power-ledger.GetPlatformLoad(cell).Power)
 		}
 	}
 	return changes[min(1, len(changes)):]

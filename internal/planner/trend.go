@@ -36,16 +36,16 @@ func (t *limitTrend) observeCell(now int64, old, cell *ledgerpb.Cell) {
 		return
 	}
 	expected, limit := findLimit(old.Limits, now), findLimit(cell.Limits, now)
-	t.power.observeLimit(now, expected.Power, limit.Power, cell.Telemetry.GetSafetyPower())
-	t.heat.observeLimit(now, expected.Heat, limit.Heat, cell.Telemetry.GetSafetyHeat())
+	t.power.observeLimit(now, expected.Power, limit.Power, ledger.GetPlatformLoad(cell).Power)
+	t.heat.observeLimit(now, expected.Heat, limit.Heat, ledger.GetPlatformLoad(cell).Heat)
 	t.expiry = max(t.power.rampExpiry, t.power.returnExpiry, t.heat.rampExpiry, t.heat.returnExpiry)
 }
 
-func (h *fallHistory) observeLimit(now, expected, limit, safetyShare int64) {
+func (h *fallHistory) observeLimit(now, expected, limit, platformLoad int64) {
 	switch fall := expected - limit; {
 	case fall > 0:
 		h.observeFall(now, fall, fall > expected/minStepDivisor)
-		h.floor = max(0, limit-safetyShare)
+		h.floor = max(0, limit-platformLoad)
 	case fall < 0 && h.roseAt < h.fellAt:
 		h.observeRise(now)
 	}

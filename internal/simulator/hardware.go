@@ -80,7 +80,7 @@ func (s *Simulator) takeReadings(session *session) []*umbrav1.CellReading {
 			Cell: cell.name, PowerLimitMilliwatts: cell.limits.PowerMilliwatts, HeatLimitMilliwatts: cell.limits.HeatMilliwatts,
 			SafetyPowerMilliwatts: scenario.ToMilliwatts(fleet.SafetyPowerWatts), SafetyHeatMilliwatts: scenario.ToMilliwatts(fleet.SafetyHeatWatts),
 			BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatMilliwatts: scenario.ToMilliwatts(fleet.TransferHeatWatts),
-			CorePowerMilliwatts: s.getCoreMilliwatts(),
+			CorePowerMilliwatts: s.getCoreMilliwatts(), SafetyShareIncludesAgent: true,
 		})
 	}
 	clear(session.changedCells)
@@ -126,8 +126,9 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 			cell.maxReceivedBytes = draw.MaxReceivedBytes
 		}
 		powerMilliwatts, heatMilliwatts := s.meterJobs(draw)
-		if cell.session == session && (cell.jobPowerMilliwatts != powerMilliwatts || cell.jobHeatMilliwatts != heatMilliwatts) {
-			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = powerMilliwatts, heatMilliwatts
+		borrowed := s.meterBorrowedPower(draw)
+		if cell.session == session && (cell.jobPowerMilliwatts != powerMilliwatts || cell.jobHeatMilliwatts != heatMilliwatts || cell.borrowedMilliwatts != borrowed) {
+			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts, cell.borrowedMilliwatts = powerMilliwatts, heatMilliwatts, borrowed
 			cell.transferHeatMilliwatts = s.measureTransferHeat(cellIndex, now) // The meter's tick may be overdue.
 			s.recordSample(cell, now)
 		}
@@ -160,7 +161,7 @@ func (s *Simulator) closeSession(session *session) {
 func (s *Simulator) setSession(cellIndex int, session *session, now time.Time) {
 	cell := s.catchUpCell(cellIndex, now)
 	if cell.session != session {
-		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = 0, 0
+		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts, cell.borrowedMilliwatts = 0, 0, 0
 	}
 	cell.session = session
 	s.recordSample(cell, now)

@@ -100,8 +100,8 @@ func (s *Simulator) measureTransferHeat(cellIndex int, now time.Time) (heatMilli
 		return 0
 	}
 	fullRateBytes := fleet.BackplaneBitsPerSecond / 8 * heatWindow.Seconds()
-	// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
-	return 1000 * int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))
+	// Rounding up to the next watt keeps a trickle of bytes from producing samples. The safety share has the overhead's part.
+	return 1000*(1+int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))) - hardware.OverheadReceiveMilliwatts
 }
 
 func (s *Simulator) getCoreMilliwatts() int64 {
@@ -109,20 +109,34 @@ func (s *Simulator) getCoreMilliwatts() int64 {
 }
 
 // meterJobs returns the draw and heat of a cell's jobs. A program draws the greater of
-// its grant and its CPU time, and all that it draws beyond its grant becomes heat.
+// its grant and its CPU time, and all that it draws beyond its grant becomes heat. The agent's excess over its grant counts too.
 func (s *Simulator) meterJobs(draw *umbrav1.CellDraw) (powerMilliwatts, heatMilliwatts int64) {
 	var excessMilliwatts int64
 	for _, program := range draw.Programs {
 		excessMilliwatts += max(0, program.Millicores*s.getCoreMilliwatts()/1000-program.GrantedMilliwatts)
 	}
+	excessMilliwatts += max(0, s.meterAgent(draw)-draw.Agent.GetGrantedMilliwatts())
 	return draw.JobPowerMilliwatts + excessMilliwatts, draw.JobHeatMilliwatts + excessMilliwatts
+}
+
+// meterAgent returns the mean draw of a cell's agent, or 0 if its overhead covers that.
+func (s *Simulator) meterAgent(draw *umbrav1.CellDraw) int64 {
+	return draw.Agent.GetMillicores() * s.getCoreMilliwatts() / 1000
+}
+
+// meterBorrowedPower returns the free power that a cell's agent has drawn besides its overhead.
+func (s *Simulator) meterBorrowedPower(draw *umbrav1.CellDraw) int64 {
+	return max(0, min(s.meterAgent(draw), draw.Agent.GetGrantedMilliwatts())-hardware.OverheadPowerMilliwatts)
 }
 
 // meterCell returns a cell's total draw and heat. Under a limit below the safety share, safety loads get the limit.
 func (s *Simulator) meterCell(cell *cell) (powerMilliwatts, heatMilliwatts int64) {
 	safetyPower := min(scenario.ToMilliwatts(s.config.Fleet.SafetyPowerWatts), cell.limits.PowerMilliwatts)
 	safetyHeat := min(scenario.ToMilliwatts(s.config.Fleet.SafetyHeatWatts), cell.limits.HeatMilliwatts)
-	return safetyPower + cell.jobPowerMilliwatts, safetyHeat + cell.jobHeatMilliwatts + cell.transferHeatMilliwatts
+	powerMilliwatts, heatMilliwatts = safetyPower+cell.jobPowerMilliwatts, safetyHeat+cell.jobHeatMilliwatts+cell.transferHeatMilliwatts
+	// The borrowed power is a mean over past seconds in which it was free. Whatever a job or a cut has taken since is no longer drawn.
+	borrowed := max(0, min(cell.borrowedMilliwatts, cell.limits.PowerMilliwatts-powerMilliwatts, cell.limits.HeatMilliwatts-heatMilliwatts))
+	return powerMilliwatts + borrowed, heatMilliwatts + borrowed
 }
 
 // recordSample passes the cell's present state to the observers.

@@ -32,3 +32,23 @@ func TestProgramDrawsTheGreaterOfItsGrantAndItsCPUTime(t *testing.T) {
 		}
 	}
 }
+
+func TestMeterShowsTheAgentsDrawBeyondItsOverhead(t *testing.T) {
+	for name, c := range map[string]struct{ jobPower, grantedPower, expectedPower int64 }{
+		"from free power":  {1_000_000, 802_000, 1_213_000},
+		"beyond the limit": {1_800_000, 2_000, 2_013_000},
+	} {
+		s, err := New(Config{Fleet: scenario.NewFleet(1, 1), DataDirectory: t.TempDir(), AuthorizeCell: func(context.Context, string) error { return nil }})
+		require.NoError(t, err)
+		cell, session := &s.cells[0], &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}}
+
+		require.NoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{
+			Attachments: []*umbrav1.CellAttachment{{Cell: cell.name}},
+			Draws:       []*umbrav1.CellDraw{{Cell: cell.name, JobPowerMilliwatts: c.jobPower, Agent: &umbrav1.ProgramLoad{GrantedMilliwatts: c.grantedPower, Millicores: 2_000}}},
+		}))
+
+		if power, _ := s.meterCell(cell); power != c.expectedPower {
+			t.Errorf("%s: power = %d mW, expected %d mW", name, power, c.expectedPower)
+		}
+	}
+}

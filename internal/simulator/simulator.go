@@ -103,6 +103,7 @@ type cell struct {
 	transferAddress        string
 	backplaneKey           []byte
 	jobPowerMilliwatts     int64
+	borrowedMilliwatts     int64
 	jobHeatMilliwatts      int64
 	transferHeatMilliwatts int64
 	// maxReceivedBytes is the agent's setting of the port's flow control, or nil.

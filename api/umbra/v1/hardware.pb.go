@@ -333,9 +333,12 @@ type CellReading struct {
 	CorePowerMilliwatts int64 `protobuf:"varint,8,opt,name=core_power_milliwatts,json=corePowerMilliwatts,proto3" json:"core_power_milliwatts,omitempty"`
 	// True if the adapter has no data for the cell, and publishes none. The limits must
 	// then be zero. The agent reports that the cell has no sensor, so it gets no work.
-	Unavailable   bool `protobuf:"varint,9,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unavailable bool `protobuf:"varint,9,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// True if the safety share includes the agent's overhead of 2 W of power and 3 W
+	// of heat. Otherwise the cell reserves that overhead besides the share.
+	SafetyShareIncludesAgent bool `protobuf:"varint,10,opt,name=safety_share_includes_agent,json=safetyShareIncludesAgent,proto3" json:"safety_share_includes_agent,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *CellReading) Reset() {
@@ -431,6 +434,13 @@ func (x *CellReading) GetUnavailable() bool {
 	return false
 }
 
+func (x *CellReading) GetSafetyShareIncludesAgent() bool {
+	if x != nil {
+		return x.SafetyShareIncludesAgent
+	}
+	return false
+}
+
 // CellDraw is the present total of a cell's jobs, without the safety share and
 // without transfer heat.
 type CellDraw struct {
@@ -442,7 +452,11 @@ type CellDraw struct {
 	// in any second, and holds back the rest. Unset means no limit.
 	MaxReceivedBytes *int64 `protobuf:"varint,4,opt,name=max_received_bytes,json=maxReceivedBytes,proto3,oneof" json:"max_received_bytes,omitempty"`
 	// The programs that use CPU time. The totals above include only their granted power.
-	Programs      []*ProgramLoad `protobuf:"bytes,5,rep,name=programs,proto3" json:"programs,omitempty"`
+	Programs []*ProgramLoad `protobuf:"bytes,5,rep,name=programs,proto3" json:"programs,omitempty"`
+	// The agent's CPU time, saves and transfers included, that the jobs' power did not
+	// cover. Its grant is the overhead and the power that was free. Unset while the
+	// overhead covers it.
+	Agent         *ProgramLoad `protobuf:"bytes,6,opt,name=agent,proto3" json:"agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +522,13 @@ func (x *CellDraw) GetMaxReceivedBytes() int64 {
 func (x *CellDraw) GetPrograms() []*ProgramLoad {
 	if x != nil {
 		return x.Programs
+	}
+	return nil
+}
+
+func (x *CellDraw) GetAgent() *ProgramLoad {
+	if x != nil {
+		return x.Agent
 	}
 	return nil
 }
@@ -787,7 +808,7 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
-	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xc4\x03\n" +
+	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\x83\x04\n" +
 	"\vCellReading\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
@@ -797,13 +818,16 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x19backplane_bits_per_second\x18\x06 \x01(\x03R\x16backplaneBitsPerSecond\x128\n" +
 	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\x122\n" +
 	"\x15core_power_milliwatts\x18\b \x01(\x03R\x13corePowerMilliwatts\x12 \n" +
-	"\vunavailable\x18\t \x01(\bR\vunavailable\"\xfd\x01\n" +
+	"\vunavailable\x18\t \x01(\bR\vunavailable\x12=\n" +
+	"\x1bsafety_share_includes_agent\x18\n" +
+	" \x01(\bR\x18safetyShareIncludesAgent\"\xaa\x02\n" +
 	"\bCellDraw\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
 	"\x14job_power_milliwatts\x18\x02 \x01(\x03R\x12jobPowerMilliwatts\x12.\n" +
 	"\x13job_heat_milliwatts\x18\x03 \x01(\x03R\x11jobHeatMilliwatts\x121\n" +
 	"\x12max_received_bytes\x18\x04 \x01(\x03H\x00R\x10maxReceivedBytes\x88\x01\x01\x121\n" +
-	"\bprograms\x18\x05 \x03(\v2\x15.umbra.v1.ProgramLoadR\bprogramsB\x15\n" +
+	"\bprograms\x18\x05 \x03(\v2\x15.umbra.v1.ProgramLoadR\bprograms\x12+\n" +
+	"\x05agent\x18\x06 \x01(\v2\x15.umbra.v1.ProgramLoadR\x05agentB\x15\n" +
 	"\x13_max_received_bytes\"\\\n" +
 	"\vProgramLoad\x12-\n" +
 	"\x12granted_milliwatts\x18\x01 \x01(\x03R\x11grantedMilliwatts\x12\x1e\n" +
@@ -868,21 +892,22 @@ var file_umbra_v1_hardware_proto_goTypes = []any{
 	nil,                    // 9: umbra.v1.SenseResponse.ExcessReceivedBytesEntry
 }
 var file_umbra_v1_hardware_proto_depIdxs = []int32{
-	3, // 0: umbra.v1.SenseRequest.attachments:type_name -> umbra.v1.CellAttachment
-	5, // 1: umbra.v1.SenseRequest.draws:type_name -> umbra.v1.CellDraw
-	7, // 2: umbra.v1.SenseRequest.job_events:type_name -> umbra.v1.JobEvent
-	4, // 3: umbra.v1.SenseResponse.readings:type_name -> umbra.v1.CellReading
-	9, // 4: umbra.v1.SenseResponse.excess_received_bytes:type_name -> umbra.v1.SenseResponse.ExcessReceivedBytesEntry
-	6, // 5: umbra.v1.CellDraw.programs:type_name -> umbra.v1.ProgramLoad
-	0, // 6: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
-	8, // 7: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
-	1, // 8: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
-	2, // 9: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: umbra.v1.SenseRequest.attachments:type_name -> umbra.v1.CellAttachment
+	5,  // 1: umbra.v1.SenseRequest.draws:type_name -> umbra.v1.CellDraw
+	7,  // 2: umbra.v1.SenseRequest.job_events:type_name -> umbra.v1.JobEvent
+	4,  // 3: umbra.v1.SenseResponse.readings:type_name -> umbra.v1.CellReading
+	9,  // 4: umbra.v1.SenseResponse.excess_received_bytes:type_name -> umbra.v1.SenseResponse.ExcessReceivedBytesEntry
+	6,  // 5: umbra.v1.CellDraw.programs:type_name -> umbra.v1.ProgramLoad
+	6,  // 6: umbra.v1.CellDraw.agent:type_name -> umbra.v1.ProgramLoad
+	0,  // 7: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
+	8,  // 8: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
+	1,  // 9: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
+	2,  // 10: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_hardware_proto_init() }

@@ -77,12 +77,13 @@ type Cell struct {
 	// moveCount counts the moves from this cell, and twiceCrossingCount those that cross its backplane twice.
 	moveCount, twiceCrossingCount int
 
-	budget    budget
-	sensor    sensorStatus
-	disk      diskWatchdog
-	store     store
-	inventory inventory
-	history   historyCache
+	budget        budget
+	sensor        sensorStatus
+	recordedAgent *ledgerpb.Agent
+	disk          diskWatchdog
+	store         store
+	inventory     inventory
+	history       historyCache
 }
 
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
@@ -140,6 +141,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.wakeJobs()
 	}
 	if update.Record != nil {
+		c.recordedAgent = update.Record.Agent
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)

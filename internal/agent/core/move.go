@@ -161,13 +161,13 @@ func (c *Cell) advanceMove(j *job) {
 	}
 }
 
-// reportMoveProgress keeps the planner from aborting a move whose staging or transfer is only slow. A transfer that stalls fails by itself.
+// reportMoveProgress keeps the planner from aborting a move whose staging, capture or transfer is only slow. A transfer that stalls fails by itself.
 func (c *Cell) reportMoveProgress(j *job) {
 	m := j.move
 	if m == nil {
 		return
 	}
-	isTransferring := m.hasBegun() && j.operation != nil && len(j.operation.Cells) > 0
+	isTransferring := m.hasBegun() && j.operation != nil && (len(j.operation.Cells) > 0 || j.operation.Kind == OperationCapture)
 	if !isTransferring && m.staging.operation == nil || !c.isDue(j, m.progressAt) {
 		return
 	}

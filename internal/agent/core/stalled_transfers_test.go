@@ -79,3 +79,16 @@ func TestCellSendsBeforeItsFirstReading(t *testing.T) {
 		t.Errorf("draw = %+v, expected a send rate", h.draw)
 	}
 }
+
+func TestSourceReportsLongCaptureOfMove(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Move = &pb.Move{Attempt: 7, Target: "a", Chain: []string{"a", "b"}}
+	h.put(task)
+
+	h.elapse(6 * second)
+
+	if len(takeReports(h, (*pb.Report).GetMoveProgress)) == 0 {
+		t.Error("no progress was reported during the capture")
+	}
+}

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 // An archive unpacks to at most maxExpansion times its size, plus minUnpackedBytes.
@@ -131,6 +133,7 @@ type limitedStream struct {
 }
 
 func (s *limitedStream) Read(data []byte) (int, error) {
+	cpulimit.Process.Wait(len(data))
 	// A plain header and its padding are smaller than blockBytes.
 	if s.readBytes > 2*s.limit.maxBytes+int64(s.entryCount)*blockBytes {
 		return 0, fmt.Errorf("it unpacks to more than %d bytes", s.limit.maxBytes)

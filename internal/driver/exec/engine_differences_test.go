@@ -2,14 +2,13 @@ package exec
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 )
 
@@ -102,24 +101,26 @@ func TestRestoredJobSeesItsFilesUnchanged(t *testing.T) {
 	require.NoError(t, first.moveAndRelease().checkLastLine("unchanged"))
 }
 
-// It is not parallel, since it measures the CPU time of this process.
-func TestSaveStaysWithinThePowerOfItsJob(t *testing.T) {
-	const coreLimit = 0.0001
+// It is not parallel, since it limits the CPU time of this process.
+func TestSaveStaysWithinTheAgentsCPULimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the saves take several seconds")
+	}
+	const coreLimit, burstTime = 0.2, 150 * time.Millisecond
 	j := startProcessScript(t, "head -c 30M /dev/urandom > /tmp/data"+awaitFileScript)
 	j.waitForOutput("waiting")
-	j.Instance.(driver.Metered).SetCoreLimit(coreLimit)
-	readCPUTime := func() time.Duration {
-		var used unix.Timespec
-		require.NoError(t, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used))
-		return time.Duration(used.Nano())
-	}
-	startedAt, initialTime := time.Now(), readCPUTime()
+	cpulimit.Process.SetRate(func() float64 { return coreLimit })
+	defer cpulimit.Process.SetRate(func() float64 { return float64(runtime.NumCPU()) })
+	startedAt, initialTime := time.Now(), cpulimit.Process.MeasureUsedTime()
 
-	j.pause()
-
-	var violation error
-	if coreCount := float64(readCPUTime()-initialTime) / float64(time.Since(startedAt)); coreCount > coreLimit {
-		violation = fmt.Errorf("the save used %.3f cores, expected at most %v", coreCount, coreLimit)
+	var usedTime time.Duration
+	for usedTime < 4*burstTime {
+		j.pause()
+		j.Resume()
+		usedTime = cpulimit.Process.MeasureUsedTime() - initialTime
 	}
-	require.ExpectedFailure(t, "saves-exceed-power", violation)
+
+	if coreCount := float64(usedTime-burstTime) / float64(time.Since(startedAt)); coreCount > coreLimit {
+		t.Errorf("the saves used %.3f cores, expected at most %v", coreCount, coreLimit)
+	}
 }

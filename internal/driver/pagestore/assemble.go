@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 // Assemble makes pages hold the image. It writes only the blocks that differ, so
@@ -23,6 +25,7 @@ func (s *Store) Assemble(pages *os.File) error {
 		return err
 	}
 	return forEachParallel(len(blocks), func(index int, buffer []byte) error {
+		cpulimit.Process.Wait(blockBytes)
 		data, err := s.readRuns(blocks[index], buffer[:0])
 		if err != nil {
 			return err

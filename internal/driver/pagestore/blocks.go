@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/base/checksum"
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 const (
@@ -37,6 +38,7 @@ func appendKeys(keys []pageKey, data []byte) []pageKey {
 
 // readPages fills buffer, or the part of it that pages still has.
 func readPages(pages io.Reader, buffer []byte) ([]byte, error) {
+	cpulimit.Process.Wait(len(buffer))
 	count, err := io.ReadFull(pages, buffer)
 	if count%pageBytes != 0 {
 		return nil, fmt.Errorf("the image ends within a page: %w", err)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/crypto/xts"
 
 	"github.com/kobalt-orbital/umbra/internal/base/checksum"
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 const (
@@ -255,6 +256,7 @@ func (w *segmentWriter) allocatePage(key pageKey) location {
 
 // writePages may overwrite pages.
 func (w *segmentWriter) writePages(pages []byte) (err error) {
+	cpulimit.Process.Wait(len(pages))
 	w.store.encryptPages(pages, location(w.firstSegment*segmentPageCount+w.writtenCount))
 	for len(pages) > 0 {
 		next := location(w.firstSegment*segmentPageCount + w.writtenCount)

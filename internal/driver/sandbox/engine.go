@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 	"github.com/kobalt-orbital/umbra/internal/driver/initprocess"
 )
@@ -287,6 +288,8 @@ func (e *engine) measureKernelMemory() int64 {
 // A save cannot be cancelled, since the engine would go on writing. It kills an engine that takes longer than saveTimeout.
 func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
 	defer time.AfterFunc(saveTimeout, s.Kill).Stop()
+	// The engine waits for the reader of pages, which thereby holds both to one limit.
+	defer cpulimit.Process.AddClock(s.newKernelClock())()
 	return gvisor.Control(getRootPath(s.initID)+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
 }
 
@@ -298,9 +301,21 @@ func (s *Sandbox) IsEngineRunning() bool {
 	return !hasEnded && s.isEngineLaunched
 }
 
-func (s *Sandbox) locateKernelDescriptors() string {
+// newKernelClock returns a function that reads the CPU time of the engine's kernel, or 0 once that has exited.
+func (s *Sandbox) newKernelClock() func() time.Duration {
+	path := s.locateKernel() + "/stat"
+	return func() time.Duration {
+		kernel, _ := parseProcess(0, readText(path))
+		return kernel.ownTime
+	}
+}
+
+func (s *Sandbox) locateKernelDescriptors() string { return s.locateKernel() + "/fd/" }
+
+// locateKernel returns the directory of the engine's kernel in the sandbox's /proc.
+func (s *Sandbox) locateKernel() string {
 	kernelID := parseInteger(readText(getRootPath(s.initID) + gvisor.ProcessIDPath))
-	return getRootPath(s.initID) + getProcDirectory(int(kernelID)) + "/fd/"
+	return getRootPath(s.initID) + getProcDirectory(int(kernelID))
 }
 
 // ListSystemFiles returns the files of the host's system directories that the job has open or mapped,

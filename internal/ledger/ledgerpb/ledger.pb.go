@@ -3643,8 +3643,11 @@ type Agent struct {
 	// Nil if the agent runs no job in process mode. engine_unavailable then says why.
 	Engine            *Engine `protobuf:"bytes,70,opt,name=engine,proto3" json:"engine,omitempty"`
 	EngineUnavailable string  `protobuf:"bytes,71,opt,name=engine_unavailable,json=engineUnavailable,proto3" json:"engine_unavailable,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What the cell reserves for its agent besides the safety share. Zero if that share includes it. Only a report changes them.
+	OverheadPower int64 `protobuf:"varint,220,opt,name=overhead_power,json=overheadPower,proto3" json:"overhead_power,omitempty"`
+	OverheadHeat  int64 `protobuf:"varint,221,opt,name=overhead_heat,json=overheadHeat,proto3" json:"overhead_heat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
@@ -3745,6 +3748,20 @@ func (x *Agent) GetEngineUnavailable() string {
 		return x.EngineUnavailable
 	}
 	return ""
+}
+
+func (x *Agent) GetOverheadPower() int64 {
+	if x != nil {
+		return x.OverheadPower
+	}
+	return 0
+}
+
+func (x *Agent) GetOverheadHeat() int64 {
+	if x != nil {
+		return x.OverheadHeat
+	}
+	return 0
 }
 
 // Telemetry is the last publication for a cell, without its forecast.
@@ -4930,7 +4947,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xf7\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc5\x03\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4942,7 +4959,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
 	"sensorLost\x12,\n" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
-	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailableJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
+	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x12&\n" +
+	"\x0eoverhead_power\x18\xdc\x01 \x01(\x03R\roverheadPower\x12$\n" +
+	"\roverhead_heat\x18\xdd\x01 \x01(\x03R\foverheadHeatJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

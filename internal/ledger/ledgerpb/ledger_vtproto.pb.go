@@ -3198,6 +3198,20 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.OverheadHeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverheadHeat))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.OverheadPower != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverheadPower))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.EngineUnavailable) > 0 {
 		i -= len(m.EngineUnavailable)
 		copy(dAtA[i:], m.EngineUnavailable)
@@ -5196,6 +5210,12 @@ func (m *Agent) SizeVT() (n int) {
 	l = len(m.EngineUnavailable)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OverheadPower != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadPower))
+	}
+	if m.OverheadHeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadHeat))
 	}
 	l = len(m.Limiter)
 	if l > 0 {
@@ -14029,6 +14049,44 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EngineUnavailable = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverheadPower", wireType)
+			}
+			m.OverheadPower = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverheadPower |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverheadHeat", wireType)
+			}
+			m.OverheadHeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverheadHeat |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 320:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Limiter", wireType)

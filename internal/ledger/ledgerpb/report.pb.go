@@ -176,6 +176,7 @@ type Report struct {
 	//	*Report_Disk
 	//	*Report_Unpacking
 	//	*Report_StateSize
+	//	*Report_Overhead
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
@@ -329,6 +330,15 @@ func (x *Report) GetStateSize() *StateSizeReport {
 	return nil
 }
 
+func (x *Report) GetOverhead() *OverheadReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Overhead); ok {
+			return x.Overhead
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetRestoreWait() *RestoreWaitReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_RestoreWait); ok {
@@ -422,6 +432,10 @@ type Report_StateSize struct {
 	StateSize *StateSizeReport `protobuf:"bytes,220,opt,name=state_size,json=stateSize,proto3,oneof"`
 }
 
+type Report_Overhead struct {
+	Overhead *OverheadReport `protobuf:"bytes,221,opt,name=overhead,proto3,oneof"`
+}
+
 type Report_RestoreWait struct {
 	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
 }
@@ -463,6 +477,8 @@ func (*Report_Disk) isReport_Kind() {}
 func (*Report_Unpacking) isReport_Kind() {}
 
 func (*Report_StateSize) isReport_Kind() {}
+
+func (*Report_Overhead) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
 
@@ -764,6 +780,59 @@ func (x *StateSizeReport) GetByteCount() int64 {
 	return 0
 }
 
+// OverheadReport sets Agent.overhead_power and Agent.overhead_heat.
+type OverheadReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Power         int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
+	Heat          int64                  `protobuf:"varint,2,opt,name=heat,proto3" json:"heat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverheadReport) Reset() {
+	*x = OverheadReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverheadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverheadReport) ProtoMessage() {}
+
+func (x *OverheadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverheadReport.ProtoReflect.Descriptor instead.
+func (*OverheadReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OverheadReport) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *OverheadReport) GetHeat() int64 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
 // SensorReport changes Agent.sensor_lost.
 type SensorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -774,7 +843,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +855,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +868,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -823,7 +892,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +904,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +917,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -884,7 +953,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +965,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +978,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetCell() string {
@@ -949,7 +1018,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1030,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1043,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1056,7 +1125,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1137,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1150,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1186,7 +1255,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1267,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1280,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1241,7 +1310,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1322,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1335,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1305,7 +1374,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1386,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1399,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1381,7 +1450,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1462,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1475,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1447,7 +1516,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1528,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1541,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1543,7 +1612,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1624,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1637,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1622,7 +1691,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1703,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1716,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1737,7 +1806,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1818,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1831,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -1796,7 +1865,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1877,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1890,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1896,7 +1965,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1977,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1990,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -1971,7 +2040,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2052,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2065,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -2027,7 +2096,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2108,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2121,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2096,7 +2165,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x80\b\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbd\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2112,7 +2181,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x12>\n" +
 	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12?\n" +
 	"\n" +
-	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12D\n" +
+	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12;\n" +
+	"\boverhead\x18\xdd\x01 \x01(\v2\x1c.umbra.ledger.OverheadReportH\x00R\boverhead\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12K\n" +
@@ -2135,7 +2205,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0fStateSizeReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x03R\tbyteCount\"\"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\":\n" +
+	"\x0eOverheadReport\x12\x14\n" +
+	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
+	"\x04heat\x18\x02 \x01(\x03R\x04heat\"\"\n" +
 	"\fSensorReport\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
@@ -2261,7 +2334,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -2272,96 +2345,98 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*DiskReport)(nil),           // 6: umbra.ledger.DiskReport
 	(*UnpackingReport)(nil),      // 7: umbra.ledger.UnpackingReport
 	(*StateSizeReport)(nil),      // 8: umbra.ledger.StateSizeReport
-	(*SensorReport)(nil),         // 9: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 10: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 11: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 12: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 13: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 14: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 15: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 16: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 17: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 18: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 19: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 20: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 21: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 22: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 23: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 24: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 25: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 26: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 27: umbra.ledger.MissingResultReport
-	(*Checkpoint)(nil),           // 28: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 29: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 30: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 31: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 32: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 33: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 34: umbra.ledger.Amendment
-	(*Content)(nil),              // 35: umbra.ledger.Content
-	(*Decision)(nil),             // 36: umbra.ledger.Decision
-	(*Replica)(nil),              // 37: umbra.ledger.Replica
+	(*OverheadReport)(nil),       // 9: umbra.ledger.OverheadReport
+	(*SensorReport)(nil),         // 10: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 11: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 12: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 13: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 14: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 15: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 16: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 17: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 18: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 19: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 20: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 21: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 22: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 23: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 24: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 25: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 26: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 27: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 28: umbra.ledger.MissingResultReport
+	(*Checkpoint)(nil),           // 29: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 30: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 31: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 32: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 33: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 34: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 35: umbra.ledger.Amendment
+	(*Content)(nil),              // 36: umbra.ledger.Content
+	(*Decision)(nil),             // 37: umbra.ledger.Decision
+	(*Replica)(nil),              // 38: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	26, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	27, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	10, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	12, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	13, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	15, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	16, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	17, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	18, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	9,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	11, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	13, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	14, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	16, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	17, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	18, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	19, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	10, // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
 	6,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
 	7,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
 	8,  // 12: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	5,  // 13: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	14, // 14: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	3,  // 15: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	27, // 16: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	4,  // 17: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	1,  // 18: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 19: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 20: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 22: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 23: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 24: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	28, // 25: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	11, // 26: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	29, // 27: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 28: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	28, // 29: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	11, // 30: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	30, // 31: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	29, // 32: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 33: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 34: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	22, // 35: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	31, // 36: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	20, // 37: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	32, // 38: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	19, // 39: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	33, // 40: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	34, // 41: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	22, // 42: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	35, // 43: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	34, // 44: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	36, // 45: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	20, // 46: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	28, // 47: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 48: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	25, // 49: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	33, // 50: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	28, // 51: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // 52: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	37, // 53: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	9,  // 13: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	5,  // 14: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	15, // 15: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	3,  // 16: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	28, // 17: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	4,  // 18: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	1,  // 19: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 20: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 22: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 23: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 24: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 25: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	29, // 26: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	12, // 27: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	30, // 28: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 29: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	29, // 30: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	12, // 31: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	31, // 32: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	30, // 33: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 34: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 35: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	23, // 36: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	32, // 37: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	21, // 38: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	33, // 39: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	20, // 40: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	34, // 41: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	35, // 42: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	23, // 43: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	36, // 44: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	35, // 45: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	37, // 46: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	21, // 47: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	29, // 48: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 49: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	26, // 50: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	34, // 51: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	29, // 52: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 53: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	38, // 54: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2383,6 +2458,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Disk)(nil),
 		(*Report_Unpacking)(nil),
 		(*Report_StateSize)(nil),
+		(*Report_Overhead)(nil),
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
@@ -2395,7 +2471,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

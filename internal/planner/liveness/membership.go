@@ -52,9 +52,9 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	}
 	m.heartbeats[record.Name] = now
 	previous, agent := record.Agent, registration.Agent
-	if previous.GetSensorLost() { // Only a report changes it.
+	if previous != nil && agent != nil { // Only reports change these.
 		agent = proto.CloneOf(agent)
-		agent.SensorLost = previous.SensorLost
+		agent.SensorLost, agent.OverheadPower, agent.OverheadHeat = previous.SensorLost, previous.OverheadPower, previous.OverheadHeat
 	}
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}

@@ -102,8 +102,8 @@ func toAPITimelineStep(cell *ledgerpb.Cell, step *shardpb.TimelineStep, start in
 		Start:              ToTimestamp(start),
 		PowerLimitWatts:    toWatts(limit.GetPower()),
 		HeatLimitWatts:     toWatts(limit.GetHeat()),
-		ReservedPowerWatts: toWatts(step.ReservedPower + min(limit.GetPower(), cell.Telemetry.GetSafetyPower())),
-		ReservedHeatWatts:  toWatts(step.ReservedHeat + min(limit.GetHeat(), cell.Telemetry.GetSafetyHeat())),
+		ReservedPowerWatts: toWatts(step.ReservedPower + min(limit.GetPower(), ledger.GetPlatformLoad(cell).Power)),
+		ReservedHeatWatts:  toWatts(step.ReservedHeat + min(limit.GetHeat(), ledger.GetPlatformLoad(cell).Heat)),
 	}
 }
 
