@@ -33,7 +33,8 @@ type Cell struct {
 
 	state    *State
 	capacity timeline.Load
-	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and Task.HasJobEnded hold.
+	leases   leaseLayer
+	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and HasJobExited hold.
 	evictedCount, endedCount int
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
 	storageTaskIDs IDSet
@@ -164,8 +165,9 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	}
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
+		c.leases.countTask(task, sign)
 	}
-	if task.HasJobEnded {
+	if HasJobExited(task) {
 		c.endedCount += int(sign)
 	}
 	if IsEvicted(task) {

@@ -121,6 +121,7 @@ func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction
 	change.previousSequence, change.previousTime = s.sequence, s.time
 	change.Tasks = change.onlyTask[:0]
 	for _, task := range transaction.Tasks {
+		upgradeLifecycle(task)
 		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}
 		if !IsFinished(task) {
 			replacement.New = task

@@ -158,6 +158,7 @@ func (p *taskParts) decodeTask(encoded []byte) (*ledgerpb.Task, error) {
 	if p.task.Status == ledgerpb.Status_STATUS_FORWARDED && p.decision.SizeVT() == 0 {
 		p.task.Decision = nil
 	}
+	upgradeLifecycle(&p.task)
 	return &p.task, err
 }
 

@@ -139,7 +139,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 	if cell.JobCount > 0 && cell.isLost && !cell.hasOnlyCollectingInstances() {
 		return fmt.Errorf("cell %q is lost with %d unfenced jobs: %w", name, cell.JobCount, ErrEpochMismatch)
 	}
-	return nil
+	return cell.checkLeases(now)
 }
 
 // hasCell reports whether the named cell exists after the transaction.
@@ -171,7 +171,7 @@ func (s *State) mayRewindTime(transaction *ledgerpb.Transaction) bool {
 	}
 	for cell := range s.Cells("") {
 		for task := range s.PeekCellTasks(cell) {
-			if len(task.Reservation) > 0 || task.Move != nil {
+			if len(GetProfile(task)) > 0 || task.Move != nil {
 				return false
 			}
 		}

@@ -15,6 +15,7 @@ import (
 //   - An advance reservation occupies its window, and the storage of Task.StorageCells.
 //   - An instance occupies its cell, and its object the replicas, until the end of its
 //     reservation, or indefinitely if that does not cover its work.
+//   - An instance on a lease occupies only the lease layer.
 //   - An evicted instance occupies nothing while its cell has yet to confirm the stop.
 //   - Any other object occupies its replicas indefinitely.
 //
@@ -49,12 +50,6 @@ func (c *Cell) HasMoreInstances(count int) bool {
 	return count+c.evictedCount+c.endedCount < 0
 }
 
-// IsEvicted reports whether task, which may be nil, has a pending stop that takes it off its cell. The agent then ends
-// the instance by itself, unless the job has ended. Such a job regains its storage and its slot, which may overcommit both.
-func IsEvicted(task *ledgerpb.Task) bool {
-	return task.GetPendingStop() != nil && task.PendingStop.Cell == ""
-}
-
 // ComputeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
 func ComputeReservedBytes(spec *ledgerpb.Spec) int64 {
@@ -77,8 +72,17 @@ func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
 		return timeline.Load{}
 	}
 	footprint := GetInstanceFootprint(task.Spec)
-	if task.HasJobEnded {
+	if HasJobExited(task) {
 		footprint.Set(timeline.Memory, 0)
+	}
+	return footprint
+}
+
+// GetPresentFootprint returns what a started task occupies now on the named cell, which is its cell or move target.
+func GetPresentFootprint(task *ledgerpb.Task, cellName string) timeline.Load {
+	footprint := getHeldFootprint(task)
+	if task.Cell != cellName {
+		footprint.Set(timeline.Storage, GetUnpackedStorage(task, cellName))
 	}
 	return footprint
 }
@@ -97,7 +101,7 @@ func GetOccupation(task *ledgerpb.Task, cellName string) timeline.Grant {
 		occupation.Load.Set(timeline.Storage, GetUnpackedStorage(task, cellName))
 	case HasAdvanceReservation(task):
 		occupation.Start = segments[0].Start
-	case !IsStarted(task):
+	case !IsStarted(task), task.Lease != nil:
 		return timeline.Grant{}
 	case EstimateWorkDone(task, timeline.Forever) < ComputeTotalWork(task):
 		return occupation
@@ -224,7 +228,7 @@ func (s *State) checkOccupancy(change *Change) error {
 
 func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	cellName := task.GetCell()
-	if IsEvicted(old) && IsStarted(task) && !IsEvicted(task) && !task.HasJobEnded {
+	if IsEvicted(old) && IsStarted(task) && !IsEvicted(task) && !HasJobExited(task) {
 		return fmt.Errorf("the evicted instance of epoch=%d regains its footprint on cell %q: %w", old.Epoch, cellName, ErrOvercommitted)
 	}
 	if IsStarted(old) {

@@ -61,19 +61,19 @@ func TestEvictedInstanceRegainsItsFootprintOnlyByItsEnd(t *testing.T) {
 		edit     func(*pb.Task)
 		expected error
 	}{
-		"ends":     {func(task *pb.Task) { task.HasJobEnded = true }, nil},
+		"ends":     {func(task *pb.Task) { task.Phase, task.Eviction = PhaseExited, nil }, nil},
 		"stays":    {func(*pb.Task) {}, ErrOvercommitted},
 		"restarts": {func(task *pb.Task) { task.Epoch++ }, ErrOvercommitted},
 	} {
 		f := newFixture(t)
 		evictionErr := f.commit(func() {
 			task := f.editJob()
-			task.Reservation, task.Move, task.PendingStop = nil, nil, &pb.Decision{}
+			task.Reservation, task.Move, task.Phase, task.Eviction = nil, nil, PhaseStopping, &pb.Eviction{Cause: pb.EvictionCause_EVICTION_CAUSE_LIMIT, TakesFootprint: true}
 		})
 		err := f.commit(func() {
 			f.transaction.ChecksOccupancy = true
 			task := f.editJob()
-			task.PendingStop = nil
+			task.Phase = PhaseActive
 			test.edit(task)
 		})
 		if evictionErr != nil || !errors.Is(err, test.expected) {

@@ -15,7 +15,11 @@ func HoldsQuota(task *ledgerpb.Task) bool {
 
 // GetQuotaDemand returns the power and the work that task counts against its tenant's quota while HoldsQuota.
 func GetQuotaDemand(task *ledgerpb.Task) QuotaAmount {
-	return QuotaAmount{QuotaPower: task.Spec.Power, QuotaWork: max(0, ComputeTotalWork(task)-task.WorkDone) / 1000}
+	work := ComputeTotalWork(task)
+	if task.Spec.MayOverrun {
+		work -= task.ExtraWork // The energy quota does not limit an overrun.
+	}
+	return QuotaAmount{QuotaPower: task.Spec.Power, QuotaWork: max(0, work-task.WorkDone) / 1000}
 }
 
 // GetReservedQuota returns what the reservation of task, which may be nil, holds.

@@ -72,7 +72,7 @@ func EstimateWorkDone(task *ledgerpb.Task, now int64) int64 {
 	if !IsStarted(task) {
 		return task.WorkDone
 	}
-	return task.WorkDone + SumWork(task.Reservation, task.WorkTime, now)
+	return task.WorkDone + SumWork(GetProfile(task), task.WorkTime, now)
 }
 
 // ComputeTotalWork returns the work that the task is granted in all.
@@ -83,11 +83,15 @@ func ComputeTotalWork(task *ledgerpb.Task) int64 {
 // OverrunGrace is the milliseconds that are added to Spec.MaxDuration, for the start-up of a program that then needs all of it.
 const OverrunGrace = 1_000
 
-// IsOverrunning reports whether the job has used up the run time that it requested,
-// and continues only on capacity that no other task needs.
+// GetPlannedDuration returns the run time for which the task is entitled to reservations.
+func GetPlannedDuration(task *ledgerpb.Task) int64 {
+	return max(task.Spec.Duration, task.EstimatedDuration)
+}
+
+// IsOverrunning reports whether the job has used up its planned duration, and continues only on a lease.
 func IsOverrunning(task *ledgerpb.Task) bool {
 	spec := task.Spec
-	return spec.MayOverrun && task.WorkDone >= spec.Power*(spec.Duration+OverrunGrace)
+	return spec.MayOverrun && task.WorkDone >= spec.Power*(GetPlannedDuration(task)+OverrunGrace)
 }
 
 // DescribeTimeout returns the failure of a job that is ended because it can get no more run time.

@@ -26,13 +26,10 @@ func checkResult(old, task *ledgerpb.Task) error {
 	if count := GetResumePoint(task).GetOutputsAheadCount(); count > 0 && !IsFinished(task) {
 		return fmt.Errorf("the resume point of an unfinished task has outputs_ahead_count=%d: %w", count, ErrMalformed)
 	}
-	if task.HasJobEnded && (!IsStarted(task) || task.Epoch != old.GetEpoch() && !IsCollecting(task)) {
-		return fmt.Errorf("has_job_ended is set without the instance of epoch=%d: %w", old.GetEpoch(), ErrEpochMismatch)
+	if HasJobExited(task) && (!IsStarted(task) || task.Epoch != old.GetEpoch() && !IsCollecting(task)) {
+		return fmt.Errorf("PHASE_EXITED is set without the instance of epoch=%d: %w", old.GetEpoch(), ErrEpochMismatch)
 	}
-	if task.PendingStop != nil && (!IsStarted(task) || task.Epoch != old.GetEpoch() || task.HasJobEnded || task.Move != nil || len(task.Reservation) > 0) {
-		return fmt.Errorf("pending_stop is set, but the instance of epoch=%d has ended, or has a move or a reservation: %w", old.GetEpoch(), ErrMalformed)
-	}
-	hasEnded := task.HasJobEnded || old.GetHasJobEnded() && task.Epoch == old.Epoch
+	hasEnded := HasJobExited(task) || HasJobExited(old) && task.Epoch == old.Epoch
 	if hasEnded && (task.Move != nil || !IsAccepting(task.Decision.Outcome)) {
 		return fmt.Errorf("a task whose job has ended has a move or outcome=%s: %w", task.Decision.Outcome, ErrMalformed)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func finishJob(task *pb.Task, status pb.Status) {
-	task.Status, task.Reservation, task.Move, task.HasJobEnded = status, nil, nil, false
+	task.Status, task.Reservation, task.Move, task.Phase = status, nil, nil, PhaseFinished
 }
 
 func TestOnlyAFinishedTaskHasOutputsAheadOfItsState(t *testing.T) {
@@ -38,7 +38,7 @@ func TestJobThatHasEndedIsNeitherMovedNorRejected(t *testing.T) {
 	}{
 		"loses its reservation": {func(task *pb.Task) { task.Reservation = nil }, nil},
 		"succeeds":              {func(task *pb.Task) { finishJob(task, pb.Status_STATUS_SUCCEEDED) }, nil},
-		"restarts":              {func(task *pb.Task) { task.Epoch, task.HasJobEnded = 2, false }, nil},
+		"restarts":              {func(task *pb.Task) { task.Epoch, task.Phase = 2, PhaseActive }, nil},
 		"restarts as ended":     {func(task *pb.Task) { task.Epoch = 2 }, ErrEpochMismatch},
 		"moves":                 {func(task *pb.Task) { task.Move = &pb.Move{Target: "p1-c0"} }, ErrMalformed},
 		"is deferred":           {func(task *pb.Task) { decideTask(task, umbrav1.Outcome_OUTCOME_DEFERRED) }, ErrMalformed},
@@ -50,7 +50,7 @@ func TestJobThatHasEndedIsNeitherMovedNorRejected(t *testing.T) {
 		f := newFixture(t)
 		endErr := f.commit(func() {
 			task := f.editJob()
-			task.Move, task.HasJobEnded = nil, true
+			task.Move, task.Phase = nil, PhaseExited
 		})
 		if err := f.commit(func() { test.edit(f.editJob()) }); endErr != nil || !errors.Is(err, test.expected) {
 			t.Errorf("%s: errors = %v and %v, expected nil and %v", name, endErr, err, test.expected)
@@ -71,7 +71,7 @@ func TestInstanceWithPendingStopGetsNoReservationOrMove(t *testing.T) {
 		f := newFixture(t)
 		err := f.commit(func() {
 			task := f.editJob()
-			task.PendingStop = &pb.Decision{}
+			task.Phase, task.Eviction = PhaseStopping, &pb.Eviction{Cause: pb.EvictionCause_EVICTION_CAUSE_LIMIT, TakesFootprint: true}
 			test.edit(task)
 		})
 		if !errors.Is(err, test.expected) {

@@ -82,6 +82,18 @@ func (s *State) Task(id uint64) *ledgerpb.Task {
 	return s.tasks.get(id)
 }
 
+// RereadTasks yields the record that each of tasks has when its turn comes, and skips those that have finished.
+// A loop that commits needs it, because a transaction may also replace the leases and the evictions of other tasks.
+func (s *State) RereadTasks(tasks iter.Seq[*ledgerpb.Task]) iter.Seq[*ledgerpb.Task] {
+	return func(yield func(*ledgerpb.Task) bool) {
+		for _, old := range slices.Collect(tasks) {
+			if task := s.tasks.get(old.Id); task != nil && !yield(task) {
+				return
+			}
+		}
+	}
+}
+
 // PeekCellTasks is cell.Tasks without any effect on the cache, so calls for different cells may run concurrently.
 func (s *State) PeekCellTasks(cell *Cell) iter.Seq[*ledgerpb.Task] {
 	return readRecords(cell.taskIDs, s.tasks.peek)

@@ -30,7 +30,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task)); err != nil {
+	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkPhase(old, task)); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
@@ -98,7 +98,7 @@ func (s *State) checkPlacement(transaction *ledgerpb.Transaction, task *ledgerpb
 			return err
 		}
 	}
-	return s.checkReservation(transaction, task.Cell, task.Reservation)
+	return s.checkReservation(transaction, task.Cell, GetProfile(task))
 }
 
 func (s *State) checkReservation(transaction *ledgerpb.Transaction, cellName string, segments []*ledgerpb.Segment) error {

@@ -287,12 +287,12 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 		p.explainBlockedTask(now, task)
 	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
 		p.liveness.ExplainUnreachableCell(now, task)
-	case task.HasJobEnded:
+	case ledger.HasJobExited(task):
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET}).Cell = task.Cell
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
 		cause, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant))
 		if !isBlocked {
-			cause = p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested(now, task, lifecycle.AppendGrants(nil, task.Reservation, now)))
+			cause = p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested(now, task, lifecycle.AppendGrants(nil, ledger.GetProfile(task), now)))
 		}
 		lifecycle.DecideTask(now, task, cause)
 		if ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > task.Spec.Power*lifecycle.MaxWorkError {

@@ -49,7 +49,9 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 		return nil
 	}
 	spec := task.Spec
-	task.HasLostOverrun = task.HasLostOverrun && spec.MayOverrun
+	if !spec.MayOverrun && (task.Lease != nil || task.EstimatedDuration != 0) {
+		task.EstimatedDuration, task.ExtraWork = 0, max(0, ledger.EstimateWorkDone(task, now)+spec.Power*(ledger.OverrunGrace-spec.Duration))
+	}
 	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {
 		return refuseAmendment(task, "max_duration is less than the %v that it has been granted", time.Duration(max(spec.Duration, grantedTime))*time.Millisecond)
 	}
@@ -89,7 +91,7 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	if task.Spec.Priority != old.Spec.Priority && task.Cell != "" {
 		task.Rank = p.classifyAmendedTask(old, task)
 	}
-	plannedEnd := max(lifecycle.GetReservationEnd(task), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
+	plannedEnd := max(lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Reservation}), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
 	isShortened := task.Spec.Deadline < old.Spec.Deadline
 	var displaced []*ledgerpb.Task
 	switch {
@@ -98,7 +100,12 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	case ledger.IsStarted(task) && isShortened && lifecycle.ComputeUncoveredWork(task) > 0 && now >= lifecycle.ComputeExpiry(task):
 		return refuseRejection(task)
 	case ledger.IsStarted(task):
-		restateDecision(now, task)
+		if task.Lease != nil {
+			p.amendLease(now, task)
+		}
+		if task.Decision == old.Decision {
+			restateDecision(now, task)
+		}
 	case ledger.HasAdvanceReservation(task):
 		var hasWindow bool
 		if displaced, hasWindow = p.reviewWindow(now, old, task); !hasWindow {
@@ -109,7 +116,6 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	default:
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	}
-	keepPrecedence(old, task)
 	if ledger.IsFinished(task) {
 		return refuseRejection(task)
 	}
@@ -137,13 +143,6 @@ func (p *Planner) reviewWindow(now int64, old, task *ledgerpb.Task) ([]*ledgerpb
 	}
 	lifecycle.DecideTask(now, task, taskUpdated)
 	return nil, true
-}
-
-// keepPrecedence gives the new decision of task the cause of old, if that has lost its reservation and task still lacks one that covers it.
-func keepPrecedence(old, task *ledgerpb.Task) {
-	if lifecycle.HasLostReservation(old) && needsWaiter(task) && !ledger.HasAdvanceReservation(task) && !ledger.IsFinished(task) && !lifecycle.IsHeld(task) {
-		setCause(task.Decision, lifecycle.GetCause(old))
-	}
 }
 
 func setCause(decision *ledgerpb.Decision, cause lifecycle.Cause) {

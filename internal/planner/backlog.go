@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -101,7 +102,7 @@ func (b *backlog) isLate(now int64) bool {
 }
 
 func needsWaiter(task *ledgerpb.Task) bool {
-	return !ledger.IsStarted(task) || !ledger.IsAccepting(task.Decision.Outcome) || lifecycle.ComputeUncoveredWork(task) > 0
+	return !ledger.IsStarted(task) || !ledger.IsAccepting(task.Decision.Outcome) || lifecycle.ComputeUncoveredWork(task) > 0 || ledger.NeedsReconciliation(task)
 }
 
 func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
@@ -118,7 +119,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	if ledger.HasAdvanceReservation(task) {
 		w.reservedCell, w.end = p.fleet.cells.Get(task.Cell), lifecycle.GetReservationEnd(task)
 	}
-	w.isRetryOptional = task.StartedAt == 0 && w.reservedCell == nil && !lifecycle.HasLostReservation(task) && spec.EarliestStart <= p.state.Time() &&
+	w.isRetryOptional = task.StartedAt == 0 && w.reservedCell == nil && !preemption.IsDisplaced(task) && spec.EarliestStart <= p.state.Time() &&
 		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !w.isLarge
 	return w
 }
@@ -129,7 +130,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))
 	switch {
 	case lifecycle.IsHeld(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
-	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
+	case owner.quota.IsLimited():
 		p.setTier(w, task, p.findTier(task, owner), w.isSelected)
 	default:
 		p.setTier(w, task, p.findShareTier(task, owner), w.isSelected)
@@ -148,7 +149,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	case task.Revision == 1 && !mayAwaitQuotaSaves(w, task):
 		p.scheduleRetry(now, w, task)
 	default:
-		p.setRetry(w, max(now, task.Restart.GetNotBefore()))
+		p.setRetry(w, max(now, getRestartTime(task)))
 	}
 	return w
 }
@@ -157,7 +158,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 // earlier by the time that it takes to reject the others with the same deadline, so that the margin holds for all.
 func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 	expiry, deadline := lifecycle.ComputeExpiry(task), task.Spec.Deadline
-	if task.PendingStop != nil {
+	if ledger.IsStopping(task) {
 		expiry = deadline - lifecycle.RejectionMargin
 	}
 	switch {
@@ -260,10 +261,8 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 		}
 		w := p.backlog.deadlineTimers.first.waiter
 		task := lifecycle.CopyTask(p.state.Task(w.id))
-		if w.reservedCell != nil {
-			if victims := p.listDueEvictions(now, task); len(victims) > 0 {
-				_ = p.committer.CommitTasks(now, victims...)
-			}
+		if w.reservedCell != nil && p.revocableCount > 0 {
+			p.releaseVictims(now, task)
 		}
 		switch {
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
@@ -277,14 +276,14 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.startAdvanceReservation(now, task)
 		case lifecycle.IsAwaitingApproval(task):
 			lifecycle.RejectTask(now, task, lifecycle.GetCause(task).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
-		case task.PendingStop != nil && !lifecycle.IsConnected(p.state, task.Cell):
-			p.rejectExpired(now, task, getStopCause(task))
+		case ledger.IsStopping(task) && !lifecycle.IsConnected(p.state, task.Cell):
+			p.rejectExpired(now, task, preemption.GetClaim(task).Report)
 		case ledger.IsAccepting(task.Decision.Outcome):
 			p.setDeadlineTimer(w, now+minRetryDelay)
 			p.retryWaiter(now, w)
 			continue
 		default:
-			if cause := p.findExpiryCause(now, task, w.owner); task.PendingStop != nil || !p.requestSuspension(now, task, cause) {
+			if cause := p.findExpiryCause(now, task, w.owner); ledger.IsStopping(task) || !preemption.RequestSuspension(now, task, preemption.Claim{Cause: preemption.CauseExpiry, Report: cause}) {
 				p.rejectExpired(now, task, cause)
 			}
 		}
@@ -351,16 +350,21 @@ func (p *Planner) checkStartTime(now int64, task *ledgerpb.Task, budget *timelin
 	return lifecycle.ToCause(shortfall)
 }
 
+// checkDueWindow returns why the task's advance reservation cannot start at now.
+func (p *Planner) checkDueWindow(now int64, task *ledgerpb.Task) (lifecycle.Cause, bool) {
+	if cause, isBlocked := p.checkStart(task); isBlocked {
+		return cause, true
+	}
+	if cause, isBlocked := p.checkVacancy(now, task); isBlocked {
+		return cause, true
+	}
+	return p.checkStartTime(now, task, &p.state.Cell(task.Cell).Timeline)
+}
+
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
 func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
-	cause, isBlocked := p.checkStart(task)
-	if !isBlocked {
-		cause, isBlocked = p.checkVacancy(now, task)
-	}
-	if !isBlocked {
-		cause, isBlocked = p.checkStartTime(now, task, &cell.Timeline)
-	}
+	cause, isBlocked := p.checkDueWindow(now, task)
 	if isBlocked {
 		p.revokeReservation(now, task, cause)
 		return
@@ -411,9 +415,6 @@ func getOverdueTime(task *ledgerpb.Task) int64 {
 func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
 	p.committer.AddCost(1)
-	if w.promotedPriority != 0 {
-		defer p.scheduleOverrunResumption(now, w.owner)
-	}
 	switch {
 	case w.reservedCell != nil:
 		// Its earliest start has come, or its avoidance of a cell has ended, so free load may now pull it forward.
@@ -422,7 +423,7 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		}
 		p.setRetry(w, Never)
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
-	case old.PendingStop != nil:
+	case ledger.IsStopping(old):
 		p.retryStoppedTask(now, w, old)
 	case mayAbortRebalancing(old):
 		p.setRetry(w, now+minRetryDelay)

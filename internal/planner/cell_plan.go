@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -46,10 +47,6 @@ type cellPlan struct {
 	rank                         ledgerpb.Rank
 	// extraPadding is added to the profiles of postponed candidates.
 	extraPadding int64
-	// graceEnd is the latest graceEnd of the candidates.
-	graceEnd int64
-	// evictsOverruns lets preemptNone take the footprint of overrunning jobs, which costs them their unsaved work.
-	evictsOverruns bool
 	// mayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
 	mayAwaitSlot bool
 	// ignoresCopies leaves the storage of the incoming task on other cells to the caller.
@@ -70,16 +67,13 @@ type preemptionCandidate struct {
 	// If canEvict, it may also take the footprint. eviction is the shortfall for which it has, or nil.
 	canEvict bool
 	eviction *timeline.Shortfall
-	// isUnbounded is set if the plan counts the footprint beyond the end of the reservation.
-	isUnbounded bool
 	// isEvictionScheduled is set if the instance stays until the incoming task starts.
 	isEvictionScheduled bool
 	// A relocatable candidate loses no work with its profile, because it continues on another cell.
 	isRelocatable bool
 	isChanged     bool
-	// isDropped is set if profile no longer finishes a running candidate. It keeps its original profile until graceEnd at least.
+	// isDropped is set if profile no longer finishes a running candidate.
 	isDropped bool
-	graceEnd  int64
 }
 
 // newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless retainLastPlan has taken that.
@@ -112,7 +106,7 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 				task: task, original: profile, profile: profile,
 				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
 			})
-		} else if isResident && ledger.IsStarted(task) {
+		} else if isResident && ledger.IsStarted(task) && task.Lease == nil {
 			plan.suspendedTasks = append(plan.suspendedTasks, task)
 		}
 	}
@@ -266,23 +260,11 @@ func (c *cellPlan) listDropOptions(group []*preemptionCandidate) (options []drop
 	return options
 }
 
-// dropCandidate takes the profile from a running candidate, from its first overcommit or the end of its grace period on.
+// dropCandidate takes the profile from a running candidate, from its first overcommit on.
 func (c *cellPlan) dropCandidate(candidate *preemptionCandidate) {
 	_, overcommit := c.findFirstOvercommit(candidate.profile)
-	c.setProfile(candidate, truncateProfile(candidate.profile, max(overcommit.Start, candidate.graceEnd)))
+	c.setProfile(candidate, preemption.TruncateProfile(candidate.profile, overcommit.Start))
 	candidate.isDropped = true
-}
-
-// truncateProfile returns a copy of the part of profile before end.
-func truncateProfile(profile []timeline.Grant, end int64) []timeline.Grant {
-	var truncated []timeline.Grant
-	for _, grant := range profile {
-		if grant.Start < end {
-			grant.End = min(grant.End, end)
-			truncated = append(truncated, grant)
-		}
-	}
-	return truncated
 }
 
 // estimateLoss returns the work that a running candidate risks with its profile.
@@ -292,7 +274,7 @@ func (c *cellPlan) estimateLoss(candidate *preemptionCandidate) int64 {
 		return relocationLoss
 	}
 	kind := lifecycle.InterruptionMove
-	if candidate.task.Spec.Exec != nil && candidate.task.Spec.ForbidSuspension && candidate.graceEnd == 0 {
+	if candidate.task.Spec.Exec != nil && candidate.task.Spec.ForbidSuspension && (len(c.incoming) == 0 || !preemption.CanSave(c.now, candidate.task)) {
 		kind = lifecycle.InterruptionFence
 	}
 	return 1 + ledger.EstimateWorkDone(candidate.task, c.now) + lifecycle.EstimateLostWork(c.now, candidate.task, kind)
@@ -328,49 +310,52 @@ func (c *cellPlan) countLoss(candidate *preemptionCandidate, work int64) {
 }
 
 // listRevisions returns the next revisions of the candidates that the plan has changed.
-func (c *cellPlan) listRevisions(reason umbrav1.ReasonCode) []*ledgerpb.Task {
+func (c *cellPlan) listRevisions() []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.isChanged {
-			tasks = append(tasks, c.reviseCandidate(candidate, reason))
+			tasks = append(tasks, c.reviseCandidate(candidate))
 		}
 	}
 	return tasks
 }
 
-func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav1.ReasonCode) *ledgerpb.Task {
-	if candidate.eviction != nil {
-		return c.reviseEvictedCandidate(candidate, reason)
+// newClaim returns the claim of the incoming task, or else of the cell's limits, with the quantities of report.
+func (c *cellPlan) newClaim(report lifecycle.Cause) preemption.Claim {
+	if c.rank == ledgerpb.Rank_RANK_UNSPECIFIED {
+		return preemption.Claim{Cause: preemption.CauseLimit, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)}
 	}
-	if candidate.task.Cell != c.cell.name {
+	return preemption.Claim{Cause: preemption.CausePreemption, BeneficiaryID: c.incomingID, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)}
+}
+
+func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate) *ledgerpb.Task {
+	if ledger.IsStarted(candidate.task) && candidate.task.Cell != c.cell.name {
 		return lifecycle.WithoutMove(candidate.task)
 	}
 	task := lifecycle.CopyTask(candidate.task)
 	task.Rank = max(candidate.rank, ledger.RankExcessBatch)
+	if candidate.eviction != nil {
+		c.reviseEvictedCandidate(candidate, task)
+		return task
+	}
 	c.budget.RemoveProfile(candidate.profile)
-	cause := findShortfall(&c.budget, candidate.original[0].Start, task).WithReason(reason)
+	claim := c.newClaim(findShortfall(&c.budget, candidate.original[0].Start, task))
 	c.budget.AddProfile(candidate.profile)
-	if hasScheduledEviction(task) {
-		cause = lifecycle.GetCause(task)
+	if !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension && !ledger.HasJobExited(task) {
+		preemption.Evict(c.now, task, claim)
+		return task
 	}
-	switch {
-	case !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension:
-		if c.planner.requestStop(c.now, task, cause) {
-			return task
-		}
-		lifecycle.WithdrawReservation(c.now, task)
-	default:
-		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
-		lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, Never))
-		if lifecycle.ComputeRemainingWork(c.now, task) == 0 {
-			// Only padding was left, and the exit report is on its way.
-			return task
-		}
-		if len(candidate.profile) == 0 && c.now >= lifecycle.ComputeExpiry(task) && c.now < lifecycle.ComputeLatestStart(task) {
-			// It is too late for a deferral. The next Tick moves the task or rejects it.
-			return task
-		}
+	lifecycle.ReplaceProfile(c.now, task, candidate.profile)
+	if lifecycle.ComputeRemainingWork(c.now, task) == 0 {
+		// Only padding was left, and the exit report is on its way.
+		return task
 	}
-	c.planner.deferOrStop(c.now, task, cause)
+	if candidate.isDropped {
+		preemption.RecordClaim(c.now, task, claim)
+	}
+	// If it is too late for a deferral, the next Tick moves the task or rejects it.
+	if len(candidate.profile) > 0 || c.now < lifecycle.ComputeExpiry(task) || c.now >= lifecycle.ComputeLatestStart(task) {
+		preemption.DeferOrStop(c.now, task, claim)
+	}
 	return task
 }

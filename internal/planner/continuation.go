@@ -5,50 +5,54 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // retryStartedTask tries to cover a started task on its own cell and then on
-// another. Once its reservation is over, its decision says that it waits.
+// another. Once its profile is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
-	task := lifecycle.CopyTask(old)
-	if p.rejectIfDeadlineUnreachable(now, task) {
-		_ = p.committer.CommitTasks(now, task)
-		return
-	}
-	if displaced, found := p.continueTask(now, task, p.choosePreemptionLevel(now, task)); found {
-		_ = p.committer.CommitTasks(now, append(displaced, task)...)
-		return
-	}
-	if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked && !ledger.IsOverrunning(old) {
-		p.awaitQuotaYield(now, old, p.planQuotaPreemption(now, old, p.getTenant(old.Tenant)))
-	}
-	mustYieldQuota := ledger.IsOverrunning(task) && p.mustOfferQuota(task)
-	if !mustYieldQuota && p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task) {
-		_ = p.committer.CommitTasks(now, task)
-		return
-	}
 	// An unreachable cell may have finished the job, and its liveness decides what happens otherwise.
-	if !lifecycle.IsConnected(p.state, task.Cell) || p.moveTask(now, old) {
+	if p.retryOnOwnCell(now, old) || !lifecycle.IsConnected(p.state, old.Cell) || p.moveTask(now, old) {
 		return
 	}
-	if p.prepareInterruption(now, old) || lifecycle.GetReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
+	if p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now || !ledger.IsAccepting(old.Decision.Outcome) {
 		return
 	}
-	cause := p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)
-	if p.findEvictionTime(now, task) != Never {
-		cause = lifecycle.GetCause(task)
+	task := lifecycle.CopyTask(old)
+	expiry := preemption.Claim{Cause: preemption.CauseExpiry, Report: p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)}
+	claim := expiry
+	if task.Eviction != nil {
+		claim = preemption.GetClaim(task)
 	}
 	lifecycle.ReplaceProfile(now, task, nil)
-	lifecycle.TrimOverrun(task, task.WorkDone)
-	mustFence := task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task))
-	requestAnswer := p.requestSuspension
-	if mustFence {
-		requestAnswer = p.requestStop
-	}
-	if !requestAnswer(now, task, cause) {
-		p.decideStoppedTask(now, task, cause, mustFence)
+	mustFence := task.Spec.ForbidSuspension && task.Eviction != nil
+	if isStopping := mustFence && preemption.RequestStop(now, task, claim, true) || preemption.RequestSuspension(now, task, expiry); !isStopping {
+		p.decideStoppedTask(now, task, claim.Report, mustFence)
 	}
 	_ = p.committer.CommitTasks(now, task)
+}
+
+// retryOnOwnCell is the part of retryStartedTask that needs no other cell. It reports whether it has replaced the record.
+func (p *Planner) retryOnOwnCell(now int64, old *ledgerpb.Task) bool {
+	if ledger.IsOverrunning(old) {
+		return p.renewLeases(now, old)
+	}
+	var displaced []*ledgerpb.Task
+	task := lifecycle.CopyTask(old)
+	isChanged := ledger.NeedsReconciliation(old) || p.rejectIfDeadlineUnreachable(now, task)
+	if !isChanged {
+		displaced, isChanged = p.continueTask(now, task, p.choosePreemptionLevel(now, task))
+	}
+	if !isChanged {
+		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
+			p.awaitQuotaYield(now, old, p.planQuotaPreemption(now, old, p.getTenant(old.Tenant)))
+		}
+		isChanged = p.continueUntilEviction(now, task) || p.deferIfAboveQuota(now, task)
+	}
+	if isChanged {
+		_ = p.committer.CommitTasks(now, append(displaced, task)...)
+	}
+	return isChanged
 }
 
 // rejectIfDeadlineUnreachable rejects task, a new record of a started task, if it is so far behind that it cannot
@@ -69,9 +73,10 @@ func (p *Planner) deferIfAboveQuota(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	cause, isExceeded := p.checkQuotaSize(task)
-	if !isExceeded || cause.Reason == task.Decision.Reason || p.findEvictionTime(now, task) != Never {
+	if !isExceeded || task.Eviction.GetCause() == preemption.CauseQuota || ledger.HasScheduledEviction(task) {
 		return false
 	}
+	preemption.RecordClaim(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: cause})
 	lifecycle.DecideTask(now, task, cause)
 	return true
 }
@@ -86,17 +91,10 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 		return nil, false
 	}
 	isExtended := task.ExtraWork > p.state.Task(task.Id).ExtraWork
-	if ledger.IsOverrunning(task) {
-		// A moving job has no retry, which would continue it until the eviction.
-		if isExtended && task.Move == nil {
-			p.scheduleOverrunEviction(now, task)
-		}
-		return nil, !p.mustAwaitFill(task) && p.extendOverrun(now, task)
-	}
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
 	if owner.quota.Total[ledger.QuotaWork] != ledger.UnlimitedQuota && isExtended {
-		p.trimPadding(now, task, &demand)
+		demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(task.Spec)))
 	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	if !found && level == preemptNone {
@@ -107,9 +105,12 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 		if !plan.planPreemption(task, now, p.classifyTask(task, owner), level) {
 			return nil, false
 		}
-		profile, displaced = plan.incoming, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+		p.scratch.retainLastPlan()
+		plan = p.delayPlanForSaves(plan, task, level)
+		profile, displaced = plan.incoming, plan.listRevisions()
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
+	task.ExtendedAt = now
 	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
 	return p.mergeRevisions(now, quotaVictims, displaced), true
 }
@@ -133,12 +134,9 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
 	for level := preemptByDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
-			target, displaced = plan.nominateMove(task)
+			target, displaced = lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, plan.listRevisions()
 			found = true
 		}
-	}
-	if target.Cell == nil {
-		quotaVictims = nil
 	}
 	return found && p.confirmMove(now, task, transferTime) &&
 		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, p.mergeRevisions(now, quotaVictims, displaced)...)
@@ -160,8 +158,8 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
 	transferTime = handoffTime + p.replicas.PlanTransfer(now, task, byteCount, now).End - now
-	if ledger.IsOverrunning(task) && !lifecycle.HasLostReservation(task) {
-		moveAt = max(moveAt, max(deferredAt, lifecycle.GetReservationEnd(task))+overrunMoveDelay)
+	if ledger.IsOverrunning(task) {
+		moveAt = max(moveAt, max(deferredAt, lifecycle.GetReservationEnd(task))+leaseMoveDelay)
 	} else if lifecycle.GetGracePeriod(now, task) > 0 && !queued.IsFullFor(task) {
 		// Once it is suspended, the job can no longer save its state.
 		return transferTime, now

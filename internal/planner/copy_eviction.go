@@ -3,9 +3,9 @@ package planner
 import (
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -21,16 +21,18 @@ func (p *Planner) nominateCopyEviction(s *search) nomination {
 		return nomination{}
 	}
 	// Only a window reserves storage on other cells, so the task waits briefly even if no victim can save.
-	earliest, saveEnd := p.planCopyEviction(now, task, now+minShortenedSaveTime)
-	for delay := saveEnd - now; delay > minShortenedSaveTime; delay /= 2 {
-		if nominee, _ := p.planCopyEviction(now, task, now+delay); nominee.cell != nil {
-			return nominee
-		}
+	earliest, saveEnd := p.planCopyEviction(now, task, now+preemption.MinSaveDelay)
+	var delayed nomination
+	if preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
+		delayed, _ = p.planCopyEviction(now, task, start)
+		return delayed.cell != nil
+	}) {
+		return delayed
 	}
 	return earliest
 }
 
-// planCopyEviction is nominateCopyEviction for a window from start on. saveEnd is the findSaveEnd of the other cells.
+// planCopyEviction is nominateCopyEviction for a window from start on. saveEnd is the end of the saves on the other cells.
 func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) (nominee nomination, saveEnd int64) {
 	var storage timeline.Grant
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
@@ -65,8 +67,8 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 				if plan == nil {
 					continue
 				}
-				saveEnd = max(saveEnd, plan.findSaveEnd())
-				nominee.victims = append(nominee.victims, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)...)
+				saveEnd = max(saveEnd, preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, []timeline.Grant{storage}, plan.listRevisions())))
+				nominee.victims = append(nominee.victims, plan.listRevisions()...)
 			}
 			if nominee.storageCells = holders; isSufficient {
 				return nominee, saveEnd

@@ -68,7 +68,7 @@ func (d *dataPlane) advance(duration int64) {
 			}
 		}
 		for _, task := range d.state.Tasks() {
-			if task.PendingStop != nil && !d.hasManualStops && !d.silent[task.Cell] {
+			if ledger.IsStopping(task) && !d.hasManualStops && !d.silent[task.Cell] {
 				stop := &pb.StopReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}}
 				d.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Stop{Stop: stop}}}}, pb.Refusal_REFUSAL_NONE)
 				break // execute has confirmed the others.

@@ -17,7 +17,7 @@ func findShortfall(budget *timeline.Timeline, start int64, task *ledgerpb.Task) 
 // getRequestedGrant returns the task's full load and footprint, for as long as it needs them from start.
 func getRequestedGrant(start int64, task *ledgerpb.Task, footprint timeline.Load) timeline.Grant {
 	end := start + timeline.DivideUp(lifecycle.ComputeRemainingWork(start, task), task.Spec.Power) + lifecycle.GetPaddingTime(task)
-	return timeline.Grant{Start: start, End: end, Load: getLoad(task.Spec).Plus(footprint)}
+	return timeline.Grant{Start: start, End: end, Load: lifecycle.GetLoad(task.Spec).Plus(footprint)}
 }
 
 func findShortfallOf(budget *timeline.Timeline, grant timeline.Grant) lifecycle.Cause {
@@ -46,10 +46,13 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if isAsRequested || shortfall.Reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		return shortfall
 	}
+	if cause, isLeased := p.findLeasedResource(now, task, cell, requested); isLeased {
+		return cause
+	}
 	// The load is free, but perhaps not with the headroom, the transfers or the margins on top.
 	demand := p.newCellDemand(now, task, cell)
 	free := budget.MinimumFree(start, spec.Deadline).Minus(demand.Headroom)
-	if cause, isShort := lifecycle.ToCause(getLoad(spec).FindShortfall(free)); isShort {
+	if cause, isShort := lifecycle.ToCause(lifecycle.GetLoad(spec).FindShortfall(free)); isShort {
 		return cause
 	}
 	requested.Load = footprint
@@ -70,10 +73,29 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	}
 	// A predicted fall lowers the limits, and staging or throttling lengthens the occupation.
 	free = budget.MinimumFree(start, spec.Deadline).Min(findFreeBelowCeiling(budget, &demand))
-	if cause, isShort := lifecycle.ToCause(getLoad(spec).Plus(footprint).FindShortfall(free.Minus(demand.Headroom))); isShort {
+	if cause, isShort := lifecycle.ToCause(lifecycle.GetLoad(spec).Plus(footprint).FindShortfall(free.Minus(demand.Headroom))); isShort {
 		return cause
 	}
 	return shortfall
+}
+
+// findLeasedResource returns the part of requested, or of its tenant's quota, that the task gets only once a lease has ended.
+func (p *Planner) findLeasedResource(now int64, task *ledgerpb.Task, cell *cellEntry, requested timeline.Grant) (lifecycle.Cause, bool) {
+	if p.revocableCount == 0 || leasesQuota(task) {
+		return lifecycle.Cause{}, false
+	}
+	if cell.HasLeases() {
+		budget := cell.Timeline.Clone()
+		ledger.AddReservations(&budget, task, cell.name, -1)
+		cell.AddLeases(&budget, now)
+		if shortfall, _ := budget.FindShortfall(requested); shortfall.IsFound() {
+			return lifecycle.ToCause(shortfall)
+		}
+	}
+	if owner := p.getTenant(task.Tenant); owner.leasedPower > 0 && !holdsReservation(task) {
+		return owner.quota.FindExcess(task, getQuotaPriority(task), owner.getLeasedQuota())
+	}
+	return lifecycle.Cause{}, false
 }
 
 // findFreeBelowCeiling returns the load that is free below demand.Ceiling throughout the part of the demand's interval that has one.
@@ -118,14 +140,8 @@ func (p *Planner) Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCo
 // DecideOrReject gives task, a new record that has lost its instance or its
 // cell, its next decision. It rejects a task that has no time left to be deferred.
 func (p *Planner) DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {
-	if reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
-		p.trimExtension(task)
-	}
+	p.trimExtension(task)
 	cause := lifecycle.Cause{Reason: reason}
-	if reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED && len(task.EvictorIds) == 0 && p.findEvictionTime(now, task) != Never {
-		// Before version 3 of the directory, the decision's cause is the only record of a scheduled eviction.
-		cause = lifecycle.GetCause(task)
-	}
 	if lifecycle.GetReservationEnd(task) > now || now < lifecycle.ComputeExpiry(task) {
 		lifecycle.DecideTask(now, task, cause)
 	} else {

@@ -45,5 +45,5 @@ func TestOverrunThatSavesOnADegradedCellYieldsItsQuota(t *testing.T) {
 	if status := s.tasks["critical"].Status; status != pb.Status_STATUS_SUCCEEDED {
 		violation = fmt.Errorf("the critical task is %s, expected its success", status)
 	}
-	require.ExpectedFailure(t, "save-blocks-critical-task", violation)
+	require.NoError(t, violation)
 }

@@ -5,22 +5,19 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-func getLoad(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Load{Power: spec.Power, Heat: spec.Heat}
-}
-
 // getMinLoad returns the load of the job at its lowest power.
 func getMinLoad(spec *ledgerpb.Spec) timeline.Load {
-	demand := timeline.Demand{Load: getLoad(spec)}
+	demand := timeline.Demand{Load: lifecycle.GetLoad(spec)}
 	return demand.ScaleLoad(spec.MinPower)
 }
 
 // isSlowed reports whether more free load on its cell could make a started task finish earlier.
 func isSlowed(task *ledgerpb.Task) bool {
-	segments := task.Reservation
+	segments := ledger.GetProfile(task)
 	return len(segments) != 1 || segments[0].Power < task.Spec.Power ||
 		segments[0].Start > task.WorkTime || lifecycle.ComputeUncoveredWork(task) > 0
 }
@@ -37,6 +34,9 @@ func computeWork(spec *ledgerpb.Spec, duration int64) int64 {
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
 	spec, padding := task.Spec, lifecycle.GetPaddingTime(task)
 	slack := max(0, spec.Deadline-now-remainingWork/spec.Power)
+	if ledger.IsOverrunning(task) && !ledger.IsStarted(task) {
+		padding += lifecycle.MinOverrunStep // The instance spends half of a short lease on its next save.
+	}
 	if ledger.IsStarted(task) {
 		padding -= max(0, lifecycle.ProfilePadding-slack/2)
 	}
@@ -46,7 +46,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	}
 	padding += min(p.margins.getExtraPadding(spec), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
-		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
+		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-lifecycle.RejectionMargin), End: spec.Deadline - margin,
 		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
@@ -75,12 +75,12 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	work := computeContinuationWork(now, task)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
 	padding := lifecycle.ProfilePadding + p.margins.getExtraPadding(spec)
-	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && lifecycle.ComputeUncoveredWork(task) > 0 {
+	if decision := task.Decision; decision.DecidedAt == task.ExtendedAt && lifecycle.ComputeUncoveredWork(task) > 0 {
 		// The last extension was too short, so its round trip exceeds the usual padding.
 		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)
 	}
 	demand := timeline.Demand{
-		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
+		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
 		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
 	if spec.ForbidSuspension {
@@ -93,7 +93,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := p.newContinuationDemand(now, task)
-		demand.End = min(demand.End, p.findEvictionTime(now, task))
+		demand.End = min(demand.End, preemption.GetReleaseTime(task))
 		cell.avoidFall(now, task, &demand)
 		return demand
 	}

@@ -51,7 +51,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		p.relocateStorageReservations(now, cell)
 		if lifecycle.IsConnected(p.state, cell.name) {
 			p.resumeMovingTasks(now, cell)
-			p.resumeOverruns(now, cell)
+			p.renewCellLeases(now, cell)
 		}
 		cell.isFillOwed = false
 		return true
@@ -65,7 +65,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell) {
 		return false
 	}
-	p.resumeOverruns(now, cell)
+	p.renewCellLeases(now, cell)
 	wastedCost := p.committer.GetCost() - cost - usefulCost*int64(p.state.Sequence()-sequence)
 	cell.nextFillAt = now + min(wastedCost*p.costRate.perMillisecond/busyCostRate, maxFillDelay)
 	return true
@@ -98,7 +98,7 @@ func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 	if cell.TaskCount() == cell.JobCount {
 		return
 	}
-	for _, old := range slices.Collect(cell.Tasks()) {
+	for old := range p.state.RereadTasks(cell.Tasks()) {
 		if ledger.HasAdvanceReservation(old) && !lifecycle.KeepsWindow(cell.Record, old) {
 			task := lifecycle.CopyTask(old)
 			p.revokeReservation(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})

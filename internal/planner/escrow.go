@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,13 +24,16 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	if ledger.HoldsQuota(task) {
 		return lifecycle.Cause{}, false
 	}
-	cause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), owner.promotedQuota)
+	extraHeld := owner.promotedQuota
+	if ledger.IsOverrunning(task) && !leasesQuota(task) {
+		extraHeld = extraHeld.Plus(owner.getLeasedQuota())
+	}
+	cause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), extraHeld)
 	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
 		cause, isExceeded = quota.DescribeExcess(ledger.GetQuotaDemand(task), ledger.QuotaAmount{})
 	}
 	if isExceeded {
 		p.noteShortfall(owner.name)
-		p.noteBlockedOverrun(task)
 	}
 	return cause, isExceeded
 }
@@ -101,13 +105,15 @@ func (p *Planner) noteUnbalancedShares(names []string) {
 func (p *Planner) ListQuotaLimitedTenants() []string {
 	return p.shortfalls.ListTenants(p.getTime(), func(name string) bool {
 		owner := p.getTenant(name)
-		return owner.hasQuotaWaiters() || owner.quota.NeedsBalance() || len(p.listBlockedOverruns(owner)) > 0
+		return owner.hasQuotaWaiters() || owner.quota.NeedsBalance() ||
+			slices.ContainsFunc(owner.lesseeIDs, func(id uint64) bool { return lacksLeasedQuota(p.state.Task(id)) })
 	})
 }
 
 // ReportQuota returns what the servers need of this shard to balance the tenant's shares.
 func (p *Planner) ReportQuota(now int64, name string) *ledgerpb.QuotaReport {
 	now, owner, report := max(now, p.state.Time()), p.getTenant(name), quota.NewReport(p.state, name)
+	report.Held = owner.quota.GetHeld().Plus(owner.getLeasedQuota()).Encode()
 	report.Refused = p.shortfalls.GetRefused(p.getTime(), name).Encode()
 	report.Waiters, report.Holders = p.listQuotaWaiters(now, owner), p.listQuotaHolders(now, owner)
 	return report
@@ -129,7 +135,7 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 		if reclaim := give.Reclaim; reclaim != nil {
 			p.reclaimQuota(now, p.getTenant(name), ledger.DecodeQuotaAmount(reclaim.Limit), reclaim.MaxPriority, reclaim.Slack)
 		}
-		record = quota.Give(p.state, give, p.state.GetHeldQuota(name))
+		record = quota.Give(p.state, give, p.state.GetHeldQuota(name).Plus(p.getTenant(name).getLeasedQuota()))
 	default:
 		record = quota.SetLimits(p.state, now, own)
 	}
@@ -144,7 +150,5 @@ func (p *Planner) changeQuota(now int64, command *ledgerpb.Command) *ledgerpb.Re
 			transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: key, Revision: transaction.Sequence})
 		}
 	}
-	result := p.committer.CommitResult(transaction, commit.EmptyResult)
-	p.retryBlockedOverruns(now, p.getTenant(name))
-	return result
+	return p.committer.CommitResult(transaction, commit.EmptyResult)
 }

@@ -71,7 +71,7 @@ func TestRandomCommandsEndEveryPendingStop(t *testing.T) {
 				s.tryCommand(command)
 				s.advance(random.Int64N(3) * random.Int64N(300))
 				for _, task := range s.state.Tasks() {
-					if task.PendingStop == nil || random.IntN(3) > 0 {
+					if !ledger.IsStopping(task) || random.IntN(3) > 0 {
 						continue
 					}
 					if ledger.IsEvicted(task) {
@@ -86,7 +86,7 @@ func TestRandomCommandsEndEveryPendingStop(t *testing.T) {
 					} else {
 						s.tryCommand(newAnswerCommand(task, random.IntN(3) == 0))
 					}
-					expectEqual(t, "has a pending stop", s.tasks[task.RequestId].PendingStop != nil, false)
+					expectEqual(t, "has a pending stop", ledger.IsStopping(s.tasks[task.RequestId]), false)
 					break
 				}
 				s.settle()

@@ -11,7 +11,7 @@ func TestShortestExtensionStaysWithinTheEnergyQuota(t *testing.T) {
 	const quotaWork = 1000 * watt * second / 2
 	s := newTestShard(t, 1, 1)
 	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
-	s.submit("endless", 1000, second/2, hour, mayOverrun)
+	s.submit("endless", 1000, second/2, hour, withLongMaxDuration)
 	for range 60 {
 		s.advanceEndless("endless", 50)
 		held := s.getHeldQuota()
@@ -22,11 +22,28 @@ func TestShortestExtensionStaysWithinTheEnergyQuota(t *testing.T) {
 
 func TestExtensionWaitsForTheEnergyQuota(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	s.submit("endless", 1000, second, hour, mayOverrun)
+	s.submit("endless", 1000, second, hour, withLongMaxDuration)
 	s.submit("other", 100, 10*second, hour)
 	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: 1000 * watt * second})
 	s.advanceEndless("endless", 5*second)
 	s.expectDecision("endless", umbrav1.Outcome_OUTCOME_DEFERRED, "QUOTA_EXCEEDED")
 	s.advanceEndless("endless", 6*second)
 	s.expectFirstInstanceRunning("endless")
+}
+
+func withLongMaxDuration(spec *pb.Spec) {
+	asProgram(spec)
+	spec.MaxDuration = 10 * minute
+}
+
+func TestEnergyQuotaDoesNotLimitALease(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: 1000 * watt * second})
+	s.submit("endless", 1000, second, hour, mayOverrun)
+	s.advanceEndless("endless", minute)
+
+	s.submit("other", 100, 10*second, hour)
+
+	s.expectFirstInstanceRunning("endless")
+	s.expectFirstInstanceRunning("other")
 }

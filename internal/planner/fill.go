@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -159,7 +160,7 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			cursor.missCount++
 			continue
 		}
-		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetVacancy().Get(timeline.Memory) {
+		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetAdmissibleFootprint().Get(timeline.Memory) {
 			if cursor.entry == nil {
 				return false
 			}
@@ -240,7 +241,8 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if _, isBlocked := p.checkHost(old, cell); isBlocked {
 		return false
 	}
-	if old.HasLostOverrun && p.mayStopOverrun(now, old.Id, &nomination{cell: cell, profile: profile}) {
+	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
+	if ledger.HasAdvanceReservation(old) && (profile[0].Start > now || preemption.FindSaveEnd(p, now, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -85,6 +85,8 @@ type cellEntry struct {
 	// countedLimit is the cell's term of fleet.capacity.
 	countedLimit  timeline.Load
 	criticalPower int64
+	// pendingSaveBytes sums getPendingSaveBytes.
+	pendingSaveBytes int64
 	// unobservedRiseAt is the result of findUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -237,9 +239,12 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if !ledger.IsStarted(task) {
 		return
 	}
+	if task.Eviction != nil {
+		cell.pendingSaveBytes += sign * getPendingSaveBytes(task)
+	}
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
-	} else if !task.HasJobEnded && task.PendingStop == nil && isSlowed(task) {
+	} else if !ledger.HasJobExited(task) && !ledger.IsStopping(task) && isSlowed(task) {
 		cell.slowed.addTask(task)
 	}
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -13,7 +14,7 @@ func newScheduledEviction(t *testing.T) (s *testShard, windowStart int64) {
 	s.submit("predecessor", 800, 50*second, hour, asCritical, withMemory(cellMemory/2))
 	windowStart = s.now + minute
 	s.submit("other/booking", 100, 10*second, minute+11*second, asCritical, withMemory(cellMemory), startingAt(windowStart))
-	expectEqual(t, "scheduled eviction", hasScheduledEviction(s.tasks["job"]), true)
+	expectEqual(t, "scheduled eviction", ledger.HasScheduledEviction(s.tasks["job"]), true)
 	return s, windowStart
 }
 
@@ -48,6 +49,9 @@ func TestLateWindowThatWouldOverlapTheNextEvictsNoJob(t *testing.T) {
 	s.submit("other/next", 100, 2*minute, 4*minute, asCritical, withMemory(cellMemory/2), startingAt(booking.Reservation[0].End))
 	s.advance(windowStart - 200 - s.now)
 
-	expectEqual(t, "victims of a punctual start", len(s.planner.listDueEvictions(windowStart, booking)), 1)
-	expectEqual(t, "victims of a late start", len(s.planner.listDueEvictions(windowStart+2*second, booking)), 0)
+	s.planner.releaseVictims(windowStart+2*second, booking)
+	expectEqual(t, "transactions for a late start", len(s.planner.TakeChanges()), 0)
+	s.state.RestoreTimelines(s.now)
+	s.planner.releaseVictims(windowStart, booking)
+	expectEqual(t, "transactions for a punctual start", len(s.planner.TakeChanges()), 1)
 }

@@ -87,13 +87,13 @@ func (s *testShard) collectChanges() {
 		s.changes = append(s.changes, change)
 		for _, task := range change.Transaction.Tasks {
 			s.tasks[task.RequestId] = task
-			if task.PendingStop != nil && !s.hasManualStops && !s.silentCells[task.Cell] {
+			if ledger.IsStopping(task) && !s.hasManualStops && !s.silentCells[task.Cell] {
 				stoppingIDs = append(stoppingIDs, task.Id)
 			}
 		}
 	}
 	for _, id := range stoppingIDs {
-		if task := s.state.Task(id); task.GetPendingStop() != nil {
+		if task := s.state.Task(id); ledger.IsStopping(task) {
 			s.tryCommand(newAnswerCommand(task, false))
 		}
 	}
@@ -271,7 +271,7 @@ func (s *testShard) sumPower(prefix string) int64 {
 	var power int64
 	for requestID, task := range s.tasks {
 		if strings.HasPrefix(requestID, prefix) && ledger.IsStarted(task) {
-			power += ledger.FindSegment(task.Reservation, s.now).GetPower()
+			power += ledger.FindSegment(ledger.GetProfile(task), s.now).GetPower()
 		}
 	}
 	return power / watt

@@ -72,7 +72,7 @@ func TestJobThatHasEndedRunsAgainIfItsAgentLosesTheResult(t *testing.T) {
 	id := d.submit("p0-c0", asProgram(1))
 	d.reportJobEnd(id)
 	d.replaceDisks("p0-c0")
-	if task := d.state.Task(id); !ledger.IsStarted(task) || task.Epoch == 1 || task.HasJobEnded {
+	if task := d.state.Task(id); !ledger.IsStarted(task) || task.Epoch == 1 || ledger.HasJobExited(task) {
 		t.Errorf("task = %v, expected a new instance whose job has not ended", task)
 	}
 }

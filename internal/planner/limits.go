@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -255,7 +254,7 @@ func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell
 	if limits := ledger.ComputeCustomerLimits(record); !cell.Timeline.FitsLimits(limits, now) {
 		plan := p.newCellPlanOf(now, cell, p.state.PeekCellTasks(cell.Cell))
 		plan.shedToLimits(limits)
-		transaction.Tasks = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
+		transaction.Tasks = plan.listRevisions()
 	}
 	return p.committer.Commit(transaction)
 }

@@ -18,7 +18,7 @@ func (s *testShard) advanceOverruns(runTime, duration int64) {
 		for _, task := range s.state.Tasks() {
 			switch workDone := ledger.EstimateWorkDone(task, s.now); {
 			case !ledger.IsStarted(task):
-			case task.PendingStop != nil:
+			case ledger.IsStopping(task):
 				s.execute(newAnswerCommand(task, false))
 			case workDone >= task.Spec.Power*runTime:
 				s.execute(newExitCommand(task, &pb.ExitReport{WorkDone: workDone}))
@@ -51,26 +51,13 @@ func TestJobsThatLoseTheirOverrunsFinishInSequence(t *testing.T) {
 					s.advanceOverruns(12*second, 2*minute)
 
 					for requestID, task := range s.tasks {
-						if task.Status != pb.Status_STATUS_SUCCEEDED || int(task.Epoch) >= 2*jobCount {
-							t.Errorf("%s has status=%v and epoch=%d, expected a success after at most one stop for each other job", requestID, task.Status, task.Epoch)
+						if task.Status != pb.Status_STATUS_SUCCEEDED || task.Epoch > 7 {
+							t.Errorf("%s has status=%v and epoch=%d, expected a success after at most one stop for each doubling of its run time", requestID, task.Status, task.Epoch)
 						}
 					}
 				})
 			}
 		}
-	}
-}
-
-func TestJobThatLostItsOverrunWaitsForQuotaWithoutAPriority(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
-	s.submit("job", 800, second, hour, mayOverrun, withoutSuspension)
-	s.advanceEndless("job", 5*second)
-
-	s.submit("waiter", 800, minute, hour)
-
-	if waiters := s.reportQuota().Waiters; len(waiters) != 1 || waiters[0].Priority != 0 {
-		t.Errorf("waiters = %v, expected one without a priority", waiters)
 	}
 }
 
@@ -82,46 +69,32 @@ func TestFailedAttemptInAnOverrunIsNoLostOverrun(t *testing.T) {
 	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitCode: 1}))
 
 	expectEqual(t, "failed_attempts", s.tasks["job"].FailedAttempts, 1)
-	expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, false)
+	expectEqual(t, "has an estimated duration", s.tasks["job"].EstimatedDuration != 0, false)
 }
 
-// loseOverrun makes "job" lose its overrun on p0 to "batch", which then overruns there. Neither may be suspended.
+// loseOverrun makes "job", which may not be suspended, lose its overrun of 5 s on p0 to "batch", which has no slack and outlasts the job's deadline.
 func (s *testShard) loseOverrun() {
 	s.Helper()
 	s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension, func(spec *pb.Spec) { spec.Platforms = []string{"p0", "p1"} })
 	s.advanceEndless("job", 5*second)
-	s.submit("batch", 1000, 2*second, hour, asBatch, mayOverrun, withoutSuspension, onPlatform("p0"))
+	s.submit("batch", 1000, 10*minute, 10*minute+second, asBatch, withoutSuspension, onPlatform("p0"))
 	s.advance(second)
-	s.execute(s.newProgressCommand(s.tasks["batch"], 4*second*1000*watt))
-	s.advanceEndless("batch", 4*second)
 	s.expectFirstInstanceRunning("batch")
-	expectEqual(s, "has_lost_overrun", s.tasks["job"].HasLostOverrun, true)
+	expectEqual(s, "estimated_duration", s.tasks["job"].EstimatedDuration, 10*second)
 }
 
 func TestUpdateThatSetsMaxDurationClearsALostOverrun(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.loseOverrun()
 	s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 3*minute}))
-	expectEqual(t, "has_lost_overrun after a new deadline", s.tasks["job"].HasLostOverrun, true)
+	expectEqual(t, "has an estimated duration after a new deadline", s.tasks["job"].EstimatedDuration != 0, true)
 
 	s.execute(newUpdateCommand("job", &pb.Amendment{MaxDuration: 20 * second}))
+	expectEqual(t, "estimated_duration", s.tasks["job"].EstimatedDuration, 0)
+	s.cancel("batch")
 	s.advanceEndless("batch", 30*second)
 
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
-}
-
-func TestJobThatLostItsOverrunReservesAWindowOnAnotherCell(t *testing.T) {
-	s := newTestShard(t, 2, 1)
-	s.submit("blocker", 1000, 30*second, 31*second, asCritical, withoutSuspension, onPlatform("p1"))
-	s.loseOverrun()
-
-	s.expectReservedWindow("job", true)
-	expectEqual(t, "cell", s.tasks["job"].Cell, "p1-c0")
-	s.submit("later", 1000, 10*minute, hour, withoutSuspension, onPlatform("p1"))
-	s.advanceEndless("batch", 40*second)
-
-	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
-	s.expectFirstInstanceRunning("batch")
 }
 
 func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
@@ -136,20 +109,6 @@ func TestJobThatLostItsOverrunPreemptsOnAnotherCell(t *testing.T) {
 	s.expectFirstInstanceRunning("filler")
 }
 
-func TestJobThatLostItsOverrunEvictsNothingInItsLastWindow(t *testing.T) {
-	for _, priority := range []umbrav1.Priority{umbrav1.Priority_PRIORITY_STANDARD, umbrav1.Priority_PRIORITY_CRITICAL} {
-		t.Run(priority.String(), func(t *testing.T) {
-			s := newShardWithBlockedLostOverrun(t, priority)
-
-			s.advanceEndless("batch", 2*minute)
-
-			s.expectStatus("job", pb.Status_STATUS_REJECTED)
-			s.expectFirstInstanceRunning("batch")
-			s.expectFirstInstanceRunning("filler")
-		})
-	}
-}
-
 // newShardWithBlockedLostOverrun is loseOverrun for a job of priority, whose other cell runs "filler" without slack.
 func newShardWithBlockedLostOverrun(t *testing.T, priority umbrav1.Priority) *testShard {
 	s := newTestShard(t, 2, 1)
@@ -159,41 +118,49 @@ func newShardWithBlockedLostOverrun(t *testing.T, priority umbrav1.Priority) *te
 	return s
 }
 
-func TestJobThatLostItsOverrunStopsNoJobWhoseOverrunBegins(t *testing.T) {
-	for _, firstReportDelay := range []int64{0, 2500} {
-		t.Run(fmt.Sprint("first_report_delay=", firstReportDelay), func(t *testing.T) {
-			s := newTestShard(t, 1, 1)
-			s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension)
-			s.advanceEndless("job", 5*second)
-			s.submit("batch", 1000, 2*second, hour, asBatch, mayOverrun, withoutSuspension)
-			expectEqual(t, "has_lost_overrun", s.tasks["job"].HasLostOverrun, true)
+func TestJobThatLostItsOverrunDoesNotRepeatAPostponement(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 1000, 2*second, 2*minute, mayOverrun, withoutSuspension)
+	s.advanceEndless("job", 5*second)
+	s.submit("filler", 1000, 10*minute, hour, asBatch)
 
-			s.advance(firstReportDelay)
-			s.advanceEndless("batch", 5*second)
-
-			s.expectFirstInstanceRunning("batch")
-			expectEqual(t, "epoch of the job", s.tasks["job"].Epoch, 2)
-			s.cancel("batch")
-			s.advance(100)
-			s.expectStatus("job", pb.Status_STATUS_STARTED)
-		})
-	}
-}
-
-func TestCriticalJobThatLostItsOverrunStopsNoOverrunForQuota(t *testing.T) {
-	s := newTestShard(t, 2, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2500 * watt})
-	s.submit("blocker", 1000, minute, minute+second, asCritical, withoutSuspension, onPlatform("p1"))
-	s.loseOverrun()
-
-	s.execute(newUpdateCommand("job", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_CRITICAL}))
-	s.advanceEndless("batch", 10*second)
+	s.advanceEndless("job", 2*minute)
 
 	var violation error
-	if batch := s.tasks["batch"]; batch.Status != pb.Status_STATUS_STARTED || batch.Epoch != 1 {
-		violation = fmt.Errorf("the batch job is %s in epoch %d, expected its first instance", batch.Status, batch.Epoch)
+	if epoch := s.tasks["job"].Epoch; epoch > 10 {
+		violation = fmt.Errorf("the job has epoch=%d, expected at most 5 instances", epoch)
 	}
-	require.ExpectedFailure(t, "lost-overrun-takes-quota-of-overrun", violation)
-	s.advanceEndless("batch", minute)
+	require.NoError(t, violation)
+}
+
+func TestCriticalJobThatLostItsOverrunEvictsOnAnotherCell(t *testing.T) {
+	s := newShardWithBlockedLostOverrun(t, umbrav1.Priority_PRIORITY_CRITICAL)
+
+	s.advanceEndless("batch", 2*minute)
+
+	var violation error
+	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		violation = fmt.Errorf("the job has status=%v, expected it to drop a batch job and succeed", status)
+	}
+	require.NoError(t, violation)
+}
+
+func TestJobThatLostItsOverrunLeavesItsQuotaToALeaseUntilItsWindow(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
+	s.submit("job", 1000, 2*second, hour, mayOverrun, withoutSuspension, asCritical, onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2000 * watt})
+	s.submit("lessee", 1000, 2*second, hour, mayOverrun, withoutSuspension, asBatch, onPlatform("p1"))
+	s.advanceEndless("lessee", 5*second)
+	s.submit("other/blocker", 1000, minute, minute+second, withoutSuspension, onPlatform("p0"))
+	s.advance(second)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
+	s.expectReservedWindow("job", true)
+
+	s.advanceEndless("lessee", 55*second)
+	s.expectFirstInstanceRunning("lessee")
+
+	s.advanceEndless("lessee", minute)
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
 }

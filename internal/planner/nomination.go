@@ -21,8 +21,6 @@ type nomination struct {
 	cause   lifecycle.Cause
 	// start is the estimate for a task that must wait, or 0 if there is no basis for one.
 	start estimate
-	// saveEnd is until when victims may save their state, or 0.
-	saveEnd int64
 	// quotaWait is what the task waits for before it takes quota from other tasks.
 	quotaWait quotaYield
 	// storageCells, if not nil, is the Task.StorageCells for which victims are evicted.
@@ -75,15 +73,8 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 // addQuotaVictims returns nominee, a placement of task, with the victims of plan, or the wait for them. cause is what blocks task until they yield.
 func (p *Planner) addQuotaVictims(now int64, task *ledgerpb.Task, nominee nomination, plan quotaYield, cause lifecycle.Cause) nomination {
 	if start := nominee.profile[0].Start; p.needsExitOfHolder(task, &nominee, plan) {
-		// Suspended for the quota, that job would keep its memory. An overrunning one is evicted, and any other finishes first.
-		eviction := p.reclaimOverruns(now, task, Never)
-		if eviction == nil || eviction.incoming[0].Start > max(start, eviction.getSaveEnd()) {
-			return nomination{cause: cause, start: estimate(start), quotaWait: quotaYield{retryTime: max(start, now+minRetryDelay)}}
-		}
-		nominee = eviction.nominateIncoming(task)
-	}
-	if yieldTime := computeQuotaYieldTime(now, task, &nominee, plan); now < yieldTime {
-		return nomination{cause: cause, start: estimate(nominee.profile[0].Start), quotaWait: quotaYield{retryTime: yieldTime}}
+		// Suspended for the quota, that job would keep its memory, so it finishes first.
+		return nomination{cause: cause, start: estimate(start), quotaWait: quotaYield{retryTime: max(start, now+minRetryDelay)}}
 	}
 	if plan = p.addEvictionSaves(now, task, plan, nominee.victims); plan.waitEnd != 0 {
 		return nomination{cause: cause, start: estimate(plan.waitEnd), quotaWait: plan}
@@ -118,30 +109,13 @@ func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenan
 
 // nominatePlacement is nominateTask for a task that policy and quota allow.
 func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
-	nominee := p.searchPlacement(now, task, owner)
-	if task.HasLostOverrun && nominee.cell != nil && p.mayStopOverrun(now, task.Id, &nominee) {
-		// The next search invalidates nominee.profile.
-		wait := nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(nominee.profile[0].Start)}
-		if alternative := p.nominateOtherCell(now, task, nominee.cell); alternative.cell != nil {
-			return alternative
-		}
-		return wait
-	}
-	return nominee
-}
-
-// searchPlacement is nominatePlacement without regard to Task.HasLostOverrun.
-func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
-	// 1. Take load that is free now, or that overrunning jobs hold.
+	// 1. Take load that no reservation holds now.
 	search := p.newSearch(now, task)
 	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)
 	search.demand.LatestStart = search.demand.Start
 	search.searchCells(preferredCells)
 	if search.best != nil {
 		return search.nominateBest()
-	}
-	if plan := p.reclaimOverruns(now, task, search.demand.Start); plan != nil {
-		return plan.nominateIncoming(task)
 	}
 
 	// 2. Ask the plan. In a long backlog, a task goes on only if it is selected and urgent, or has precedence.
@@ -184,13 +158,6 @@ func (p *Planner) searchPlacement(now int64, task *ledgerpb.Task, owner *tenant)
 // is interrupted or worth the search, and nothing else fits. One that needs most of a cell may then also relocate.
 func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
-	// The end of an overrunning job's extension looks like a window, but the job need not exit then.
-	hasLostWindow := task.Decision.GetVersion() > 1 && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY && !task.Decision.WindowReserved
-	if s.best == nil || hasLostWindow || p.hasOverruns(s.best) && isLastWindow(task, s.getProfile()[0].Start) {
-		if plan := p.reclaimOverruns(s.now, task, Never); plan != nil && getEnd(plan.incoming) < s.bestCost {
-			return plan
-		}
-	}
 	delayLevel := preemptByDelay
 	if rank != ledger.RankCritical && (s.best != nil || !isUrgent) {
 		delayLevel = preemptForShare
@@ -222,16 +189,13 @@ func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedenc
 
 // nominateBest proposes the best placement that the search has found.
 func (s *search) nominateBest() nomination {
-	profile := s.getProfile()
+	profile := s.getDelayedProfile()
 	return nomination{cell: s.best, profile: profile, cause: s.planner.findBlockingCause(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))}
 }
 
-// getSaveEnd returns until when the plan's victims may save their state, or 0.
-func (c *cellPlan) getSaveEnd() int64 { return max(c.graceEnd, c.findSaveEnd()) }
-
 // nominateIncoming proposes the plan's preemption, for the task that planPreemption has added.
 func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
-	victims := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+	victims := c.listRevisions()
 	c.removeIncoming()
 	start := max(c.now, task.Spec.EarliestStart)
 	cause := findShortfall(&c.budget, start, task)
@@ -239,7 +203,7 @@ func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
 		// The task waits for a footprint, or for what its victims still hold.
 		cause = c.planner.findBlockingCause(c.now, task, c.cell, false)
 	}
-	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause, saveEnd: c.getSaveEnd()}
+	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause}
 }
 
 // nominateWait proposes that the search's task waits until start.

@@ -56,7 +56,7 @@ func getImmediateFootprint(now int64, task *ledgerpb.Task, cell *cellEntry, occu
 // checkOccupancy returns why the task cannot have occupation on cell, although that fits
 // the cell's timeline: a job has outlasted its reservation, or other cells cannot store the copies.
 func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry, occupation timeline.Grant) (lifecycle.Cause, bool) {
-	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetVacancy()); shortfall.IsFound() {
+	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetAdmissibleFootprint()); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}
 	if shortfall := findStorageWait(now, &cell.Timeline, task, occupation); shortfall.IsFound() {
@@ -81,7 +81,7 @@ func (p *Planner) relocateStorageReservations(now int64, cell *cellEntry) {
 	if ledger.IsDurable(cell.Record) {
 		return
 	}
-	for _, old := range slices.Collect(cell.StorageReservations()) {
+	for old := range p.state.RereadTasks(cell.StorageReservations()) {
 		if lifecycle.KeepsWindow(cell.Record, old) {
 			continue
 		}

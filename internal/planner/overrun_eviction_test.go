@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 func TestBookingWithoutSlackEvictsAnOverrunningJob(t *testing.T) {
@@ -41,16 +42,15 @@ func TestOverrunningJobSavesBeforeABookingWithoutSlack(t *testing.T) {
 	}
 }
 
-func TestOverrunningJobSavesForATaskThatCannotOutwaitItsExtension(t *testing.T) {
+func TestOverrunningJobSavesForATaskThatNeedsItsMemory(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("job", 100, 3*second, hour, mayOverrun, asCrashSafeProgram, asBatch, withMemory(cellMemory), onPlatform("p0"))
 	s.advanceEndless("job", minute)
-	extensionEnd := s.tasks["job"].Reservation[0].End
 
-	s.submit("waiter", 100, minute, extensionEnd-s.now+minute+1500, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("waiter", 100, minute, 20*second+minute+1500, withMemory(cellMemory), onPlatform("p0"))
 
 	s.awaitSave("job", second)
-	s.advanceEndless("job", extensionEnd-s.now)
+	s.advanceEndless("job", 20*second)
 	s.expectStatus("waiter", pb.Status_STATUS_STARTED)
 }
 
@@ -84,7 +84,7 @@ func TestBookingEvictsOnlyOverrunningJobsWhoseMemoryItNeeds(t *testing.T) {
 				advanceWithoutExits(10*second + 700)
 
 				s.expectFirstInstanceRunning("small")
-				expectEqual(t, "small job has a scheduled eviction", hasScheduledEviction(s.tasks["small"]), false)
+				expectEqual(t, "small job has a scheduled eviction", ledger.HasScheduledEviction(s.tasks["small"]), false)
 				s.expectStatus("booking", c.bookingStatus)
 			})
 		}
@@ -200,7 +200,7 @@ func TestOverrunDoesNotYieldToABookingAfterItsDeadline(t *testing.T) {
 				s.advanceEndless("job", start-gap-second-s.now)
 
 				s.expectFirstInstanceRunning("job")
-				expectEqual(t, "job has a scheduled eviction", hasScheduledEviction(s.tasks["job"]), false)
+				expectEqual(t, "job has a scheduled eviction", ledger.HasScheduledEviction(s.tasks["job"]), false)
 				s.advanceEndless("job", start+100-s.now)
 				s.expectStatus("other/booking", pb.Status_STATUS_STARTED)
 			})
@@ -223,5 +223,17 @@ func TestOverrunGetsItsSaveTimeAfterItsDeadlineIsExtendedBeyondABooking(t *testi
 	}
 
 	require.NoError(t, checkSaveTime(0))
-	require.ExpectedFailure(t, "extended-deadline-misses-save-time", checkSaveTime(44*second))
+	require.NoError(t, checkSaveTime(44*second))
+}
+
+func TestWindowWaitsForTheSaveOfAJobThatBeginsToOverrunIntoIt(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, minute, hour, mayOverrun, withGracePeriod(3*second), withMemory(cellMemory), onPlatform("p0"))
+	s.submit("next", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"))
+
+	s.awaitSave("job", minute+2*second)
+
+	expectEqual(t, "time with power after the signal", lifecycle.GetReservationEnd(s.tasks["job"])-s.tasks["job"].Move.StartedAt, 3*second+preemption.CaptureTime)
+	s.handOff("job", minute+second)
+	s.expectFirstInstanceRunning("next")
 }

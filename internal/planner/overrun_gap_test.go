@@ -19,7 +19,7 @@ func TestOverrunResumesWhenTheGapInItsProfileIsFreed(t *testing.T) {
 			s.advanceEndless("job", 2900)
 			s.execute(s.newProgressCommand(s.tasks["job"], 1500*watt*(5*second+ledger.OverrunGrace)))
 			job := s.tasks["job"]
-			expectEqual(t, "overruns with a segment after the gap", ledger.IsOverrunning(job) && lifecycle.GetReservationEnd(job) > s.now+30*minute, true)
+			expectEqual(t, "end of the lease", job.Lease.Segments[0].End, s.tasks["other"].Reservation[0].Start)
 			s.advanceEndless("job", cancellationDelay)
 
 			s.cancel("other")

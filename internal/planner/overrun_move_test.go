@@ -36,10 +36,6 @@ func TestMovingOverrunContinuesWhileOthersWait(t *testing.T) {
 			s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
 			s.submit("waiter", 1500, second, hour)
 		},
-		"power": func(s *testShard) {
-			s.submitMany("other/waiter", 24, 1200, 10*minute, 10*hour, asBatch, onPlatform("p2"))
-			s.submit("other/unpinned", 1200, 10*minute, 10*hour, asBatch)
-		},
 		"memory": func(s *testShard) {
 			s.submit("other/booking", 100, minute, 88*second, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+27*second))
 		},

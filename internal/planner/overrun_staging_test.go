@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // An extension that does not cover its job is due again at once, and so is committed without end.
@@ -15,7 +16,7 @@ func TestExtensionOfAnOverrunCoversItsStaging(t *testing.T) {
 	lifecycle.ReplaceProfile(s.now, task, nil)
 	task.WorkTime = s.now + 20*second
 
-	expectEqual(t, "extendOverrun", s.planner.extendOverrun(s.now, task), true)
+	preemption.RequestLease(s.now, task)
 
 	if work := lifecycle.ComputeUncoveredWork(task); work > 0 {
 		t.Errorf("uncovered work = %d, expected none", work)

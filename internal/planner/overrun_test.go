@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 func mayOverrun(spec *pb.Spec) {
@@ -97,8 +98,12 @@ func TestPreemptedJobGetsItsGracePeriod(t *testing.T) {
 			s.submit("victim", 1800, minute, 80*second, asBatch, asProgram, withGracePeriod(gracePeriod), option)
 			s.advance(10 * second)
 
-			start := s.submit("urgent", 1800, 30*second, 40*second, asCritical).Decision.WindowStart
-			expectEqual(t, "delay of the critical task", start-s.now, gracePeriod)
+			start := s.submit("urgent", 1800, 30*second, 45*second, asCritical).Decision.WindowStart
+			expectedDelay := int64(gracePeriod)
+			if s.tasks["victim"].Spec.ForbidSuspension {
+				expectedDelay += preemption.CaptureTime
+			}
+			expectEqual(t, "delay of the critical task", start-s.now, expectedDelay)
 			expectEqual(t, "end of the victim's power", lifecycle.GetReservationEnd(s.tasks["victim"]), start)
 			s.advance(gracePeriod - second)
 			s.handOff("victim", 14*second)
@@ -111,5 +116,6 @@ func TestGracePeriodDoesNotExcludeCriticalTask(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("victim", 1800, minute, 80*second, asProgram, withGracePeriod(minute))
 	s.submit("urgent", 1800, 30*second, 35*second, asCritical)
-	s.expectDecision("urgent", accepted, "WITHIN_BUDGET")
+	s.advance(35 * second)
+	s.expectStatus("urgent", pb.Status_STATUS_SUCCEEDED)
 }

@@ -53,11 +53,11 @@ func TestOverrunningJobYieldsAWithheldShare(t *testing.T) {
 
 	s.setPowerShare(200)
 	s.advanceEndless("job", 10*second)
-	expectEqual(t, "holds a reservation above the share", holdsReservation(s.tasks["job"]), false)
+	expectEqual(t, "has a lease above the share", leasesQuota(s.tasks["job"]), false)
 
 	s.setPowerShare(1000)
 	s.advanceEndless("job", 2*second)
-	expectEqual(t, "holds a reservation within the share", holdsReservation(s.tasks["job"]), true)
+	expectEqual(t, "has a lease within the share", leasesQuota(s.tasks["job"]), true)
 }
 
 func TestOverrunningJobThatForbidsSuspensionYieldsQuota(t *testing.T) {
@@ -85,7 +85,7 @@ func TestSuspendedOverrunAsksOtherShardsForQuota(t *testing.T) {
 	s.setPowerShare(800)
 	s.advanceEndless("job", 200)
 
-	expectEqual(t, "holds a reservation", holdsReservation(s.tasks["job"]), true)
+	expectEqual(t, "has a lease", leasesQuota(s.tasks["job"]), true)
 	expectEqual(t, "waiter count", len(s.reportQuota().Waiters), 0)
 }
 

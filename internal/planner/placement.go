@@ -109,6 +109,9 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	if p.fleet.isMismatch(spec, cell) {
 		cost, isIdeal = cost+1, false
 	}
+	if cell.HasLeases() && p.displacesLease(s.now, cell, &demand, profile) {
+		cost, isIdeal = cost+4, false
+	}
 	if cost < s.bestCost {
 		s.best, s.bestCost = cell, cost
 		if getStopReserve(spec) > 0 {
@@ -122,13 +125,36 @@ func (s *search) probeCell(cell *cellEntry) bool {
 // getProfile returns the profile on s.best. It is valid until the next search.
 func (s *search) getProfile() []timeline.Grant { return s.planner.scratch.best }
 
-// getBudget returns the cell's timeline without the task's own reservation. It is valid until the next call.
+// getDelayedProfile is getProfile, with the wait for the saves of the leases that the profile ends.
+func (s *search) getDelayedProfile() []timeline.Grant {
+	if s.planner.revocableCount == 0 {
+		return s.getProfile()
+	}
+	demand := s.demand
+	s.planner.adaptDemand(s.now, s.task, &demand, s.best)
+	return s.planner.delayProfileForSaves(s.now, s.task, s.best, demand, s.getProfile())
+}
+
+// displacesLease reports whether profile, a fit of demand on cell, takes something from a lease there.
+func (p *Planner) displacesLease(now int64, cell *cellEntry, demand *timeline.Demand, profile []timeline.Grant) bool {
+	budget := &p.scratch.budget
+	budget.CopyFrom(&cell.Timeline, now)
+	cell.AddLeases(budget, now)
+	return !budget.CanReserve(demand.GetOccupation(profile)) || slices.ContainsFunc(profile, func(grant timeline.Grant) bool { return !budget.CanReserve(grant) })
+}
+
+// getBudget returns the cell's timeline without the task's own reservation. An overrunning
+// task displaces nothing, so its budget also has the leases. It is valid until the next call.
 func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *timeline.Timeline {
-	if task.Cell != cell.name && task.Move == nil {
+	hasLeases := cell.HasLeases() && ledger.IsOverrunning(task) && (task.Cell != cell.name || task.Lease == nil)
+	if task.Cell != cell.name && task.Move == nil && !hasLeases {
 		return &cell.Timeline
 	}
 	p.scratch.budget.CopyFrom(&cell.Timeline, now)
 	ledger.AddReservations(&p.scratch.budget, task, cell.name, -1)
+	if hasLeases {
+		cell.AddLeases(&p.scratch.budget, now)
+	}
 	return &p.scratch.budget
 }
 
@@ -175,7 +201,7 @@ func (p *Planner) findFreePlacement(now int64, task *ledgerpb.Task, remainingWor
 	if search.best == nil {
 		return lifecycle.Placement{}, false
 	}
-	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getProfile())}, true
+	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getDelayedProfile())}, true
 }
 
 // listPreferredCells returns the cells that hold the task's resume point, or else those that its spec prefers or that have its inputs.
@@ -207,7 +233,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 	task.Rank = max(p.classifyTask(task, p.getTenant(task.Tenant)), ledger.RankExcessBatch)
 	task.Cell, task.Reservation = cell.name, lifecycle.ToSegments(profile)
 	p.replicas.PlanSaves(task, cell.Cell)
-	task.StorageCells = nil
+	task.StorageCells, task.Eviction = nil, nil
 	if lifecycle.IsImmediate(now, profile[0].Start) {
 		p.startInstance(now, task, cell)
 	} else {

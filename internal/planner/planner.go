@@ -12,8 +12,6 @@
 package planner
 
 import (
-	"github.com/tidwall/btree"
-
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -53,11 +51,9 @@ type Planner struct {
 	margins       margins
 	maintenance   maintenanceIndex
 	relocations   relocations
-	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
-	overrunCounts btree.Map[string, int]
-	// pendingSaveBytes sums getPendingSaveBytes by cell.
-	pendingSaveBytes btree.Map[string, int64]
-	scratch          scratch
+	// revocableCount counts the instances for which ledger.IsRevocable holds.
+	revocableCount int
+	scratch        scratch
 
 	leaderSince int64
 	fullTenants map[string]bool
@@ -149,10 +145,13 @@ func (p *Planner) Observe(change *ledger.Change) {
 
 // completeTransaction adds the records that the transaction's tasks imply.
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
-	p.markLostOverruns(transaction)
+	p.reconcileTransaction(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	p.replicas.CompleteTransaction(transaction)
+	for _, task := range transaction.Tasks {
+		task.Phase = ledger.ComputePhase(task)
+	}
 }
 
 // observeTask has a counterpart in ListDormantObservers, which must update every index that a dormant task enters.
@@ -162,10 +161,12 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	}
 	p.fleet.replaceTask(old, task)
 	p.margins.replaceTask(old, task)
-	p.countOverrun(old, -1)
-	p.countOverrun(task, 1)
-	p.countPendingSave(old, -1)
-	p.countPendingSave(task, 1)
+	if old != nil && ledger.IsRevocable(old) {
+		p.revocableCount--
+	}
+	if task != nil && ledger.IsRevocable(task) {
+		p.revocableCount++
+	}
 	owner := p.replaceTenantUsage(old, task)
 	if old != nil && needsWaiter(old) {
 		p.removeWaiter(old)

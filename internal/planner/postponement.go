@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -18,7 +19,7 @@ func (c *cellPlan) postponeTasks(group []*preemptionCandidate) {
 		})
 	if len(c.incoming) > 0 {
 		c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool {
-			return candidate.isRunning && !candidate.task.Spec.ForbidSuspension && len(candidate.profile) < maxInterruptedGrants
+			return candidate.isRunning && !candidate.task.Spec.ForbidSuspension && candidate.task.Move == nil && len(candidate.profile) < maxInterruptedGrants
 		}, c.interruptCandidate)
 	}
 	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool {
@@ -39,6 +40,9 @@ func (c *cellPlan) newCandidateDemand(candidate *preemptionCandidate, finishMarg
 
 // refitCandidate gives a running candidate a profile within the free load, if one ends finishMargin before its deadline.
 func (c *cellPlan) refitCandidate(candidate *preemptionCandidate, finishMargin int64) {
+	if candidate.task.Move != nil && len(c.incoming) > 0 {
+		return
+	}
 	p := c.planner
 	p.committer.AddCost(2)
 	demand := c.newCandidateDemand(candidate, finishMargin)
@@ -77,7 +81,7 @@ func (c *cellPlan) interruptCandidate(candidate *preemptionCandidate) {
 			if gap.End == rest[0].End {
 				rest = rest[1:]
 			}
-			c.setProfile(candidate, slices.Concat(truncateProfile(candidate.profile, gap.Start), rest, extension))
+			c.setProfile(candidate, slices.Concat(preemption.TruncateProfile(candidate.profile, gap.Start), rest, extension))
 			return
 		}
 		gap.End -= (gap.End - gap.Start) / 2

@@ -107,20 +107,18 @@ func TestOverrunningJobYieldsItsMemoryToAReservedWindow(t *testing.T) {
 }
 
 func TestExtensionsStayWithinTheEnergyQuota(t *testing.T) {
-	for _, option := range []specOption{mayOverrun, func(spec *pb.Spec) { spec.MaxDuration = 10 * minute }} {
-		const quotaWork = 1000 * watt * 4 * second
-		s := newTestShard(t, 1, 1)
-		s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
-		s.submit("endless", 1000, second, hour, option)
-		for range 60 {
-			s.advanceEndless("endless", second)
-			if held := s.getHeldQuota(); held.ReservedWork > quotaWork {
-				t.Fatalf("reserved work = %d, expected at most %d", held.ReservedWork, quotaWork)
-			}
-			if remainingTime := lifecycle.GetReservationEnd(s.tasks["endless"]) - s.now; remainingTime > 4*second+lifecycle.ProfilePadding {
-				t.Fatalf("the reservation lasts %d ms more, expected at most the quota's 4 s and the padding", remainingTime)
-			}
+	const quotaWork = 1000 * watt * 4 * second
+	s := newTestShard(t, 1, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
+	s.submit("endless", 1000, second, hour, withLongMaxDuration)
+	for range 60 {
+		s.advanceEndless("endless", second)
+		if held := s.getHeldQuota(); held.ReservedWork > quotaWork {
+			t.Fatalf("reserved work = %d, expected at most %d", held.ReservedWork, quotaWork)
 		}
-		s.expectFirstInstanceRunning("endless")
+		if remainingTime := lifecycle.GetReservationEnd(s.tasks["endless"]) - s.now; remainingTime > 4*second+lifecycle.ProfilePadding {
+			t.Fatalf("the reservation lasts %d ms more, expected at most the quota's 4 s and the padding", remainingTime)
+		}
 	}
+	s.expectFirstInstanceRunning("endless")
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -15,7 +15,7 @@ import (
 type preemptionLevel int
 
 const (
-	// preemptNone takes only free load, and in a plan that of overrunning jobs.
+	// preemptNone takes only free load.
 	preemptNone preemptionLevel = iota
 	// preemptForShare is preemptByDelay for the tasks of a lower rank.
 	preemptForShare
@@ -28,9 +28,9 @@ const (
 )
 
 // findPreemptionPlan returns a plan that preempts others for the task on another cell than
-// that of its instance and excludedCells, or nil. It takes the first plan that costs no task its profile, and
+// that of its instance, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
-func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank ledgerpb.Rank, level preemptionLevel, excludedCells ...string) *cellPlan {
+func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank ledgerpb.Rank, level preemptionLevel) *cellPlan {
 	limiter := p.fleet.findSearchLimiter(task, rank)
 	if limiter != nil && limiter.isExhausted(now) {
 		return nil
@@ -46,7 +46,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 	}
 	p.fleet.sampleCells(now, task, sampleCount, false, func(cell *cellEntry) bool {
 		fall := cell.trend.predictRamp(now, rampLookahead)
-		if cell.name == task.Cell && ledger.IsStarted(task) || slices.Contains(excludedCells, cell.name) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
+		if cell.name == task.Cell && ledger.IsStarted(task) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
 			return false
 		}
 		if isScreened && fall != (timeline.Load{}) {
@@ -71,6 +71,9 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 		return remainingAttempts == 0 || p.committer.GetCost() >= costBefore+maxPreemptionCost ||
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != ledger.RankCritical)
 	})
+	if best != nil {
+		best = p.delayPlanForSaves(best, task, level)
+	}
 	if limiter != nil {
 		limiter.debt += p.committer.GetCost() - costBefore
 	}
@@ -110,9 +113,6 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 	})
 	c.rank, c.incomingID = rank, task.Id
 	c.classifyCandidates(task, demand.Start, level)
-	if c.evictsOverruns {
-		c.extendOverrunOccupations()
-	}
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
@@ -123,9 +123,8 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 			fixed.RemoveGrant(c.getOccupation(candidate))
 		}
 	}
-	c.reserveGracePeriods(fixed, &demand)
 	for range maxPreemptionRounds {
-		if !c.fitAfterSaves(task, fixed, demand) {
+		if !c.fitIncoming(task, fixed, &demand) {
 			return false
 		}
 		c.budget.AddGrant(c.incomingOccupation)
@@ -139,7 +138,6 @@ func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank
 		for index := range c.candidates {
 			if candidate := &c.candidates[index]; candidate.canReschedule && c.isInOvercommit(candidate) {
 				candidate.canReschedule = false
-				fixed.RemoveProfile(truncateProfile(candidate.original, candidate.graceEnd))
 				fixed.AddProfile(candidate.original)
 			}
 		}
@@ -188,65 +186,6 @@ func (c *cellPlan) removeIncoming() {
 	c.budget.RemoveGrant(c.incomingOccupation)
 }
 
-// reserveGracePeriods adds to fixed the grace period of each running candidate that may lose its profile, or the save time of one
-// that needs no signal and would be fenced. If demand would then not fit, it halves the save time, and finally adds nothing. So they delay a task but never exclude it.
-func (c *cellPlan) reserveGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand) {
-	var savingTask *ledgerpb.Task
-	var addedBytes int64
-	for index := range c.candidates {
-		if candidate := &c.candidates[index]; candidate.needsSaveTime(c.now) {
-			savingTask = candidate.task
-			addedBytes += getUncountedSaveBytes(savingTask)
-		}
-	}
-	if savingTask != nil {
-		for saveTime := c.planner.estimateSharedSaveTime(savingTask, addedBytes); saveTime >= minShortenedSaveTime; saveTime /= 2 {
-			if c.tryGracePeriods(fixed, demand, saveTime) {
-				return
-			}
-		}
-	}
-	c.tryGracePeriods(fixed, demand, 0)
-}
-
-// needsSaveTime reports whether the candidate may lose its profile, would then be fenced, and can save its state without a grace period.
-func (candidate *preemptionCandidate) needsSaveTime(now int64) bool {
-	spec := candidate.task.Spec
-	return candidate.isRunning && candidate.canLoseProfile && spec.ForbidSuspension && spec.StopGracePeriod == 0 && canSaveOnRequest(now, candidate.task)
-}
-
-// tryGracePeriods is reserveGracePeriods for one saveTime. It returns false, and adds nothing, if demand would not fit.
-func (c *cellPlan) tryGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand, saveTime int64) bool {
-	for index := range c.candidates {
-		candidate := &c.candidates[index]
-		if !candidate.isRunning || !candidate.canLoseProfile {
-			continue
-		}
-		duration := lifecycle.GetGracePeriod(c.now, candidate.task)
-		if candidate.needsSaveTime(c.now) {
-			duration = saveTime
-		}
-		if duration > 0 {
-			candidate.graceEnd = c.now + duration
-			c.graceEnd = max(c.graceEnd, candidate.graceEnd)
-			fixed.AddProfile(truncateProfile(candidate.original, candidate.graceEnd))
-		}
-	}
-	if c.graceEnd == 0 {
-		return true
-	}
-	if _, found := fixed.Fit(demand, nil); found {
-		return true
-	}
-	for index := range c.candidates {
-		candidate := &c.candidates[index]
-		fixed.RemoveProfile(truncateProfile(candidate.original, candidate.graceEnd))
-		candidate.graceEnd = 0
-	}
-	c.graceEnd = 0
-	return false
-}
-
 // estimatePreservedWork returns the work that the task keeps by getting capacity on the plan's cell.
 func (c *cellPlan) estimatePreservedWork(task *ledgerpb.Task) int64 {
 	work := ledger.EstimateWorkDone(task, c.now)
@@ -267,7 +206,7 @@ func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level pr
 		candidate := &c.candidates[index]
 		candidate.rank = p.classifyTaskAgainst(candidate.task, p.getTenant(candidate.task.Tenant), preemptor)
 		candidate.setPermissions(c.now, task, c.rank, level)
-		candidate.canEvict = candidate.canLoseProfile && !candidate.task.HasJobEnded && (level != preemptNone || c.evictsOverruns)
+		candidate.canEvict = candidate.canLoseProfile && !ledger.HasJobExited(candidate.task)
 		isProtected := candidate.rank == ledger.RankCritical || ledger.IsBeyondShare(c.rank) && !ledger.IsBeyondShare(candidate.rank)
 		if canRelocate && candidate.isRunning && !isProtected && p.isRelocatable(c.now, candidate.task, task) {
 			candidate.isRelocatable = true
@@ -280,24 +219,26 @@ func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level pr
 // isRecentlyPreempted reports whether the task has just lost its reservation to
 // another. It may not evict in turn, so evictions cannot form a cycle.
 func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
-	return task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && now < task.Decision.DecidedAt+minRetryDelay
+	return task.Eviction.GetCause() == preemption.CausePreemption && now < task.Decision.DecidedAt+minRetryDelay
 }
 
 // setPermissions decides what the candidate gives up for a task of the class rank.
 // A started candidate loses its profile only to a critical task, to a tenant within
-// its share if its own is beyond, or to a task that has run for longer. A reserved
-// window also yields to an interrupted task of at least its power.
+// its share if its own is beyond, or to a task that outranks it and has run for longer. A reserved
+// window also yields to an interrupted task of at least its power. Only a critical task shortens a save.
 func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank ledgerpb.Rank, level preemptionLevel) {
 	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank <= ledger.RankStandard && rank >= ledger.RankBatch
 	switch {
-	case candidate.task.Move != nil && (!isSavingForQuota(candidate.task) || candidate.task.Tenant != task.Tenant):
+	case candidate.task.Move != nil:
+		candidate.canLoseProfile = canEvict && rank == ledger.RankCritical && candidate.rank < rank
+		candidate.canReschedule = candidate.canLoseProfile
 	case candidate.rank == ledger.RankLease:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
 	case level == preemptNone, level == preemptForShare && candidate.rank >= rank:
 	case candidate.isRunning:
 		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
 		hasRunLess := ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
-		candidate.canLoseProfile = canEvict && (isOutranked || isPeerOrLower && candidate.rank != ledger.RankCritical && hasRunLess)
+		candidate.canLoseProfile = canEvict && (isOutranked || candidate.rank != ledger.RankCritical && hasRunLess && outranks(task, rank, candidate))
 		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != ledger.RankCritical && task.StartedAt == 0
 		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minRun && !isExempt
 	default:
@@ -305,6 +246,12 @@ func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.T
 		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != ledger.RankCritical && candidate.task.Spec.Power <= task.Spec.Power)
 		candidate.canReschedule = candidate.canLoseProfile
 	}
+}
+
+// outranks reports whether task, which has rank, precedes the started candidate: by rank, then by priority, then by the earlier first start.
+func outranks(task *ledgerpb.Task, rank ledgerpb.Rank, candidate *preemptionCandidate) bool {
+	other := candidate.task
+	return cmp.Or(cmp.Compare(rank, candidate.rank), cmp.Compare(task.Spec.Priority, other.Spec.Priority), cmp.Compare(other.StartedAt, task.StartedAt)) > 0
 }
 
 // isBetterThan orders plans for one task by the work that they lose, and then by when it finishes.

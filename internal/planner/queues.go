@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -139,7 +140,7 @@ func computeRank(task *ledgerpb.Task) int64 {
 // computeUrgencyRank returns a key that puts the least slack first.
 func computeUrgencyRank(task *ledgerpb.Task) int64 {
 	rank := roundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
-	if ledger.IsStarted(task) || lifecycle.HasLostReservation(task) {
+	if ledger.IsStarted(task) || preemption.IsDisplaced(task) {
 		return rank - displacedRankLead
 	}
 	return rank
@@ -320,7 +321,7 @@ func (p *Planner) findShareTier(task *ledgerpb.Task, owner *tenant) tier {
 	rank := p.classifyTask(task, owner)
 	switch {
 	case ledger.IsBeyondShare(rank):
-	case lifecycle.HasLostReservation(task):
+	case preemption.IsDisplaced(task):
 		return tierUrgent
 	case rank == ledger.RankStandard && p.reachesMinShare(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), owner, owner):
 		return tierExcess
@@ -362,7 +363,7 @@ func (p *Planner) promoteWaiters(now int64) {
 		}
 		owner.isUnderShare = false
 		p.tenants.underShare = p.tenants.underShare[1:]
-		p.scheduleOverrunResumption(now, owner)
+		p.reviewLeases(now, owner)
 	}
 }
 
@@ -391,9 +392,6 @@ func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
 			if w.isAboveQuota {
 				// The quota has been lowered, and the retry rejects the task.
 				p.setRetry(w, now)
-			} else if w.tier == tierOverQuota && owner.hasOverrunningHolder() {
-				// The retry may take the quota of that job.
-				p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay))
 			}
 			backfill.skipWaiter(w, task)
 			continue

@@ -5,6 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 )
 
@@ -16,13 +17,15 @@ const (
 	maxListedWaiters = 1024
 	maxClaimSearches = 32
 	// remoteYieldLead is how many milliseconds before its start a task claims the quota of overrunning jobs on other shards, whose save times are unknown.
-	remoteYieldLead = shareTimeout + minSaveTime
+	remoteYieldLead = shareTimeout + preemption.CaptureTime
 )
 
 // listQuotaWaiters returns the first tasks that wait for the quota of owner, except those that alone exceed its total.
 func (p *Planner) listQuotaWaiters(now int64, owner *tenant) (uses []*ledgerpb.QuotaUse) {
-	for _, id := range p.listBlockedOverruns(owner) {
-		uses = append(uses, describeQuotaWaiter(now, p.state.Task(id), nil))
+	for _, id := range owner.lesseeIDs {
+		if task := p.state.Task(id); lacksLeasedQuota(task) && task.Spec.Power <= owner.quota.Total[ledger.QuotaPower] && len(uses) < maxClaimSearches {
+			uses = append(uses, describeQuotaWaiter(now, task, nil))
+		}
 	}
 	if !owner.hasQuotaWaiters() {
 		return uses
@@ -64,7 +67,7 @@ func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) 
 		return isContinued
 	}
 	nominee := p.nominateTask(now, task, owner)
-	return nominee.cell != nil && computeQuotaYieldTime(now, task, &nominee, quotaYield{waitEnd: now + remoteYieldLead}) <= now
+	return nominee.cell != nil && (task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || nominee.profile[0].Start <= now+remoteYieldLead)
 }
 
 // listQuotaHolders returns the tasks that one reclaimQuota can evict, in the order in which it does.
@@ -89,7 +92,7 @@ func (p *Planner) reclaimQuota(now int64, owner *tenant, limit ledger.QuotaAmoun
 	}
 	var victims []*ledgerpb.Task
 	var lastCause lifecycle.Cause
-	held := owner.quota.GetHeld()
+	held := owner.quota.GetHeld().Plus(owner.getLeasedQuota())
 	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
 		task := p.state.Task(holder.id)
 		cause, isExceeded := quota.DescribeExcess(held, limit)
@@ -100,13 +103,4 @@ func (p *Planner) reclaimQuota(now int64, owner *tenant, limit ledger.QuotaAmoun
 		return len(victims) < maxQuotaVictims
 	})
 	p.takeQuota(now, victims, slack, lastCause)
-}
-
-// retryBlockedOverruns lets the overrunning jobs that the share of owner has kept suspended try again.
-func (p *Planner) retryBlockedOverruns(now int64, owner *tenant) {
-	for _, id := range p.listBlockedOverruns(owner) {
-		if w := p.backlog.waiters[id]; w != nil {
-			p.setRetry(w, now)
-		}
-	}
 }

@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -17,7 +19,7 @@ func newShardWithOverrun(t *testing.T, runTime int64, options ...specOption) *te
 
 func TestOverrunOfAnyPrioritySavesForABatchTaskAndResumes(t *testing.T) {
 	for name, priority := range map[string]specOption{"batch": asBatch, "standard": func(*pb.Spec) {}, "critical": asCritical} {
-		for _, runTime := range []int64{second, 50 * minute} {
+		for _, runTime := range []int64{4 * second, 50 * minute} {
 			t.Run(name, func(t *testing.T) {
 				s := newShardWithOverrun(t, runTime, withoutSuspension, priority)
 				s.submit("waiter", 800, 2*second, hour, asBatch, onPlatform("p1"))
@@ -89,20 +91,6 @@ func TestReclaimOfOverrunsSparesOtherJobs(t *testing.T) {
 	expectEqual(t, "power of the batch job", s.sumPower("batch"), 200)
 }
 
-func TestOverrunsThatCannotSaveDoNotStopEachOtherInTurn(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
-	s.submit("first", 800, 5*second, hour, mayOverrun, withoutSuspension, onPlatform("p0"))
-	s.submit("second", 800, 5*second, hour, mayOverrun, withoutSuspension, onPlatform("p1"))
-	s.advanceEndless("first", 8*second)
-	s.expectStatus("first", pb.Status_STATUS_PENDING)
-
-	s.advanceEndless("second", minute)
-
-	s.expectStatus("second", pb.Status_STATUS_STARTED)
-	expectEqual(t, "epoch", s.tasks["second"].Epoch, 1)
-}
-
 func TestJobThatWasStoppedBeforeItsOverrunTakesTheQuotaOfAnOverrun(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
@@ -110,6 +98,7 @@ func TestJobThatWasStoppedBeforeItsOverrunTakesTheQuotaOfAnOverrun(t *testing.T)
 	s.submit("critical", 800, 2*second, hour, asCritical, mayOverrun, withoutSuspension, onPlatform("p0"))
 	s.expectDecision("stopped", deferred, "QUOTA_EXCEEDED")
 
+	s.execute(newUpdateCommand("critical", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_STANDARD}))
 	s.advanceEndless("critical", 10*second)
 
 	expectEqual(t, "power of the stopped job", s.sumPower("stopped"), 800)
@@ -126,7 +115,7 @@ func TestOverrunKeepsItsQuotaUntilTheWindowOfTheWaiterIsNear(t *testing.T) {
 			s.advanceEndless("job", 10*minute-10*second)
 			expectEqual(t, "move", s.tasks["job"].Move, nil)
 			expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
-			expectEqual(t, "has_placement", s.reportQuota().Waiters[0].HasPlacement, false)
+			s.expectReservedWindow("waiter", true)
 
 			s.advanceEndless("job", 7*second)
 			s.expectSave("job")

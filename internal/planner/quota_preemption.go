@@ -10,12 +10,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A tenant's quota goes to its tasks by priority. A task gets none while one of a higher
 // priority waits for it, and a critical task takes it from the tenant's other tasks.
-// An overrunning job is below every priority, and any task takes its quota.
+// An overrunning job only leases unused quota, and waits below every priority.
 
 // maxQuotaVictims bounds the size of a transaction that takes quota.
 const maxQuotaVictims = ledger.MaxTasksPerCell
@@ -42,7 +44,7 @@ const overrunPriority = quota.OverrunPriority
 
 // getQuotaPriority returns the priority with which the task waits for its tenant's quota, and holds it.
 func getQuotaPriority(task *ledgerpb.Task) umbrav1.Priority {
-	if ledger.IsOverrunning(task) || task.HasLostOverrun && !holdsReservation(task) && !mayOvertakeQuotaWaiters(task) {
+	if ledger.IsOverrunning(task) {
 		return overrunPriority
 	}
 	return task.Spec.Priority
@@ -66,20 +68,9 @@ func computeYieldOrder(task *ledgerpb.Task) int {
 	return yieldOrdersPerPriority*int(priority) + offset
 }
 
-func (a quotaHolder) isOverrunning() bool { return a.order <= yieldOrdersPerPriority }
-
-// hasOverrunningHolder reports whether an overrunning job is among the tenant's quotaHolders.
-func (t *tenant) hasOverrunningHolder() bool {
-	if t.quotaHolders == nil {
-		return false
-	}
-	first, isFound := t.quotaHolders.Min()
-	return isFound && first.isOverrunning()
-}
-
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil && !isSavingForQuota(task) {
+	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move.GetTarget() != "" {
 		return
 	}
 	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork]}
@@ -94,10 +85,10 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 // quota pays for. It reports whether the tenant has reservations that the new index lacks.
 func (p *Planner) resetQuotaHolders(owner *tenant) bool {
 	if !owner.quota.IsLimited() {
-		owner.quotaHolders = nil
+		owner.quotaHolders, owner.lesseeIDs, owner.windowIDs, owner.leasedPower = nil, nil, nil, 0
 	} else if owner.quotaHolders == nil {
 		owner.quotaHolders = btree.NewBTreeGOptions(quotaHolder.precedes, btree.Options{NoLocks: true})
-		return owner.reserved.Power > 0
+		return owner.reserved != timeline.Load{}
 	}
 	return false
 }
@@ -106,7 +97,8 @@ func (p *Planner) resetQuotaHolders(owner *tenant) bool {
 func (p *Planner) indexQuotaHolders() {
 	for _, cell := range p.fleet.all.members {
 		for task := range cell.Tasks() {
-			if holdsReservation(task) {
+			p.getTenant(task.Tenant).countLease(task, 1)
+			if holdsReservation(task) || leasesQuota(task) {
 				p.getTenant(task.Tenant).countQuotaHolder(task, 1)
 			}
 		}
@@ -121,23 +113,19 @@ func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
 
 // mayOvertakeQuotaWaiters holds for a task that has started, and so has work to lose, unless it was stopped in an overrun or to free its quota.
 func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
-	return ledger.IsStarted(task) || task.StartedAt != 0 && !ledger.IsOverrunning(task) && task.Decision.GetReason() != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
+	return ledger.IsStarted(task) || task.StartedAt != 0 && !ledger.IsOverrunning(task) && task.EstimatedDuration == 0 && task.Eviction.GetCause() != preemption.CauseQuota
 }
 
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
-// of owner.quotaHolders if it is critical, and otherwise from overrunning jobs if no higher priority waits.
+// of owner.quotaHolders if it is critical, and otherwise from leases if no higher priority waits.
 func (p *Planner) mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
-	if getQuotaPriority(task) == overrunPriority || task.HasLostOverrun && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
-		return false
-	}
-	return lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
+	return !ledger.IsOverrunning(task) && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
 }
 
 // planQuotaPreemption returns how the tenant's other tasks yield their quota to task.
 // The plan is empty if task may not take quota, or would still exceed it.
 func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *tenant) quotaYield {
-	isCritical := task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
-	if owner.quotaHolders == nil || !isCritical && !owner.hasOverrunningHolder() || !p.mayTakeQuota(now, task, owner) {
+	if owner.quotaHolders == nil || task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
 	var heldChange ledger.QuotaAmount
@@ -145,8 +133,8 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
-		if !isCritical && !candidate.isOverrunning() {
-			return false
+		if owner.lesseeIDs.Contains(candidate.id) {
+			return true
 		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		heldChange = heldChange.Minus(candidate.getAmount())
@@ -188,17 +176,7 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 		requested = 1000 * ledger.GetQuotaDemand(task)[ledger.QuotaWork]
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
-	lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, now))
-	if task.Spec.ForbidSuspension && p.requestStop(now, task, blockingCause) {
-		return task
-	}
-	lifecycle.WithdrawReservation(now, task)
-	p.trimExtension(task)
-	if p.findEvictionTime(now, task) != Never {
-		// The decision's cause is the only record of a scheduled eviction.
-		blockingCause = lifecycle.GetCause(task)
-	}
-	p.deferOrStop(now, task, blockingCause)
+	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: blockingCause})
 	return task
 }
 
@@ -210,10 +188,10 @@ func (p *Planner) mergeRevisions(now int64, quotaVictims, displaced []*ledgerpb.
 			quotaVictims = append(quotaVictims, task)
 		} else if !holdsReservation(task) {
 			quotaVictims[index] = task
-		} else if victim := quotaVictims[index]; hasScheduledEviction(task) && ledger.IsStarted(victim) && victim.PendingStop == nil {
+		} else if victim := quotaVictims[index]; ledger.HasScheduledEviction(task) && ledger.IsStarted(victim) && !ledger.IsStopping(victim) {
 			// The suspended instance keeps its footprint, so its eviction must stay scheduled.
-			victim.EvictorIds, victim.Decision = task.EvictorIds, p.state.Task(task.Id).Decision
-			p.deferOrStop(now, victim, lifecycle.GetCause(task))
+			victim.Decision = p.state.Task(task.Id).Decision
+			preemption.ScheduleEviction(now, victim, preemption.GetClaim(task))
 		}
 	}
 	return quotaVictims

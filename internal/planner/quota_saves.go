@@ -7,20 +7,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // A job that may not be suspended is fenced when it yields its quota, and so is one that also yields its footprint.
 // If it can save its state, a move without a target does that first, and the other task waits for as long as its slack allows.
 
-// minUnsavedTime is the least run time, in milliseconds, that is worth a save. It keeps a job that has just restarted from delaying the other task again.
-const minUnsavedTime = 1_000
-
 // minQuotaWaitSlack is the slack, in milliseconds, at which a task stops waiting and takes its quota.
-const minQuotaWaitSlack = 2*minRetryDelay + minShortenedSaveTime
-
-func isSavingForQuota(task *ledgerpb.Task) bool {
-	return task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
-}
+const minQuotaWaitSlack = preemption.ReservedSlack
 
 // quotaYield is how tasks give up their quota: now, or after a wait.
 type quotaYield struct {
@@ -33,21 +27,12 @@ type quotaYield struct {
 	retryTime int64
 }
 
-// computeQuotaYieldTime returns from when the holders in plan may yield to task, whose placement is nominee.
-// An overrunning job runs on until task is about to start, or until it must save its state for that start.
-func computeQuotaYieldTime(now int64, task *ledgerpb.Task, nominee *nomination, plan quotaYield) int64 {
-	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
-		return now
-	}
-	return nominee.profile[0].Start - minRetryDelay - (max(now, plan.waitEnd, nominee.saveEnd) - now)
-}
-
 // addEvictionSaves returns plan with a wait for those of its victims that displaced evicts and that
 // need power to save their state. Suspended for the quota, they could not handle their stop signals.
 func (p *Planner) addEvictionSaves(now int64, task *ledgerpb.Task, plan quotaYield, displaced []*ledgerpb.Task) quotaYield {
 	for _, victim := range plan.victims {
 		holder := p.state.Task(victim.Id)
-		isEvicted := slices.ContainsFunc(displaced, func(other *ledgerpb.Task) bool { return other.Id == holder.Id && hasScheduledEviction(other) })
+		isEvicted := slices.ContainsFunc(displaced, func(other *ledgerpb.Task) bool { return other.Id == holder.Id && ledger.HasScheduledEviction(other) })
 		if isEvicted && holder.Spec.StopGracePeriod > 0 {
 			p.addQuotaSave(now, &plan, holder, lifecycle.ComputeExpiry(task)-now)
 		}
@@ -67,7 +52,7 @@ func (p *Planner) addQuotaSave(now int64, plan *quotaYield, holder *ledgerpb.Tas
 // until the task that needs it expires, and blockingCause is that task's. It changes nothing.
 func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) (plan quotaYield) {
 	for _, holder := range holders {
-		if holder.Spec.ForbidSuspension || isSavingForQuota(holder) {
+		if holder.Spec.ForbidSuspension || holder.Move != nil {
 			p.addQuotaSave(now, &plan, holder, slack)
 		}
 	}
@@ -81,18 +66,18 @@ func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int6
 
 // needsQuotaSave reports whether a fence of the task now would discard work that a save can still keep.
 func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
-	if isSavingForQuota(task) {
+	if task.Move != nil {
 		return now < task.Move.StartedAt+p.estimateSaveTime(task)
 	}
-	return ledger.IsStarted(task) && !task.HasJobEnded && canSaveOnRequest(now, task) &&
-		lifecycle.IsConnected(p.state, task.Cell) && now >= p.migrations.GetRetryTime(task.Id) &&
-		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence)/task.Spec.Power >= minUnsavedTime
+	return preemption.IsWorthSaving(now, task) && lifecycle.IsConnected(p.state, task.Cell) && now >= p.migrations.GetRetryTime(task.Id)
 }
 
 // startQuotaSaves begins those saves of plan that have not begun, and reports whether any is in progress.
 func (p *Planner) startQuotaSaves(now int64, plan quotaYield) (isSaving bool) {
 	for _, holder := range plan.saves {
-		if holder.Move != nil || p.migrations.StartMove(now, holder, lifecycle.Placement{}, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
+		evicted := ledger.CopyMessage(p.state.Task(holder.Id))
+		preemption.RecordClaim(now, evicted, preemption.Claim{Cause: preemption.CauseQuota, Report: lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED}})
+		if evicted.Move != nil || preemption.CanSave(now, evicted) && p.migrations.StartMove(now, evicted, lifecycle.Placement{}, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
 			isSaving = true
 		}
 	}
@@ -108,7 +93,7 @@ func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, bl
 
 // mayAwaitQuotaSaves reports whether the waiter of task may need saves of other tasks, which only its retry begins.
 func mayAwaitQuotaSaves(w *waiter, task *ledgerpb.Task) bool {
-	return w.tier == tierOverQuota && (task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || w.owner.hasOverrunningHolder())
+	return w.tier == tierOverQuota && task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
 }
 
 // awaitQuotaYield begins the wait of plan, if it has one, and has the task, which is a waiter, try again soon.
@@ -117,12 +102,8 @@ func (p *Planner) awaitQuotaYield(now int64, task *ledgerpb.Task, plan quotaYiel
 	if plan.retryTime != 0 {
 		p.setRetry(w, min(w.retry.getKey(), plan.retryTime))
 	}
-	switch slack := lifecycle.ComputeExpiry(task) - now; {
-	case plan.waitEnd != 0:
+	if plan.waitEnd != 0 {
 		p.startQuotaSaves(now, plan)
 		p.setRetry(w, min(w.retry.getKey(), now+minRetryDelay, plan.waitEnd))
-	case w.tier == tierOverQuota && slack > minQuotaWaitSlack && w.owner.hasOverrunningHolder():
-		// The task is in no queue, so only a retry finds a cell that has become free. That should leave time for a save.
-		p.setRetry(w, min(w.retry.getKey(), now+slack/2))
 	}
 }

@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // exitTimeout is for how many milliseconds after the deadline a connected cell may still report an exit.
@@ -25,11 +25,14 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if refusal != nil {
 		return refusal
 	}
-	if old.HasJobEnded || old.PendingStop != nil {
+	if ledger.HasJobExited(old) || ledger.IsStopping(old) {
 		return commit.EmptyResult
 	}
 	task := lifecycle.CopyTask(old)
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
+	if task.Lease != nil && !ledger.IsOverrunning(task) {
+		return commit.EmptyResult // The report predates the lease.
+	}
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
 		if task.WorkTime < lifecycle.GetReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*lifecycle.ProfilePadding {
 			return commit.EmptyResult
@@ -37,6 +40,14 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		task.Failure = ledger.DescribeTimeout(task.Spec)
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+	}
+	if ledger.IsOverrunning(task) {
+		transaction := p.committer.NewTransaction(now, task)
+		if task.Lease == nil {
+			preemption.RequestLease(now, task)
+			transaction.Tasks = append(transaction.Tasks, p.postponeWindowForSave(now, old, task)...)
+		}
+		return p.committer.CommitResult(transaction, commit.EmptyResult)
 	}
 	if task.ExtraWork > old.ExtraWork && !p.limitExtension(task, task.WorkDone/task.Spec.Power) {
 		return p.suspendForQuota(now, task)
@@ -56,7 +67,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
 	p.liveness.CollectResult(now, cellName, report.Instance)
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
-	if refusal != nil || old.HasJobEnded {
+	if refusal != nil || ledger.HasJobExited(old) {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
 	task := lifecycle.CopyTask(old)
@@ -126,7 +137,7 @@ func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
 		return
 	}
-	for _, old := range slices.Collect(cell.StartedTasks) {
+	for old := range p.state.RereadTasks(cell.StartedTasks) {
 		if old.Cell == cell.name && !ledger.HasJobExited(old) && now >= old.Spec.Deadline+exitTimeout {
 			task := lifecycle.CopyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)

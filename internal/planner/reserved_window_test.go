@@ -5,7 +5,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 func TestRaisedPriorityKeepsTheWindow(t *testing.T) {
@@ -46,7 +46,7 @@ func TestUpdateKeepsThePrecedenceOfADisplacedTask(t *testing.T) {
 	s.publish("p0-c0", 300)
 	for _, requestID := range []string{"suspended", "fenced", "revoked"} {
 		s.execute(newUpdateCommand(requestID, &pb.Amendment{Deadline: s.now + 2*hour}))
-		expectEqual(t, "precedence of "+requestID, lifecycle.HasLostReservation(s.tasks[requestID]), true)
+		expectEqual(t, "precedence of "+requestID, preemption.IsDisplaced(s.tasks[requestID]), true)
 	}
 }
 

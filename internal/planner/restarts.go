@@ -116,7 +116,15 @@ func computeRestartSlack(now int64, task *ledgerpb.Task) int64 {
 
 // getReadyTime returns the time before which the task, which has no reservation, does not wait for free load.
 func getReadyTime(task *ledgerpb.Task) int64 {
-	return max(task.Spec.EarliestStart, task.Restart.GetNotBefore())
+	return max(task.Spec.EarliestStart, getRestartTime(task))
+}
+
+// getRestartTime returns the end of the delay that follows a fault, or the stop of a lease without a save.
+func getRestartTime(task *ledgerpb.Task) int64 {
+	if task.Eviction != nil && task.Eviction.SignalAt == 0 && !ledger.IsStarted(task) && ledger.IsOverrunning(task) {
+		return max(task.Restart.GetNotBefore(), task.WorkTime+minRetryDelay)
+	}
+	return task.Restart.GetNotBefore()
 }
 
 // isAvoided reports whether the task may not use the cell, because that has just made one of its instances fail.

@@ -34,5 +34,5 @@ func TestReservedWindowStartsInTimeDespiteAnOverrunInItsMemory(t *testing.T) {
 	if task := s.tasks["booked"]; task.StartedAt == 0 {
 		violation = fmt.Errorf("status = %v 1 s into the reserved window, expected a start", task.Status)
 	}
-	require.ExpectedFailure(t, "overrun-delays-window", violation)
+	require.NoError(t, violation)
 }

@@ -39,7 +39,7 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	task := lifecycle.CopyTask(old)
 	task.WorkDone = min(ledger.EstimateWorkDone(old, wrongTime), max(old.WorkDone, ledger.ComputeTotalWork(old)-1))
 	task.WorkTime = now
-	task.Reservation = nil
+	task.Reservation, task.Lease, task.Eviction = nil, nil, nil
 	task.Move = nil
 	if restart := old.Restart; restart != nil {
 		task.Restart = &ledgerpb.Restart{Count: restart.Count, SuspectedCount: restart.SuspectedCount, NotBefore: min(restart.NotBefore, now)}

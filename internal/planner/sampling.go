@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -57,13 +58,13 @@ func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow 
 	for index := range pools {
 		pool := pools[(s.seed+index)%len(pools)]
 		s.remaining = count
-		if f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
+		if f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(lifecycle.GetLoad(spec)), count/2, visit) ||
 			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit) {
 			return
 		}
 		if len(pool.members) <= count {
 			s.remaining = count
-		} else if isForNow && pool.byFreeLoad.findNext(getLoadBucket(getLoad(spec))+1) == bucketCount {
+		} else if isForNow && pool.byFreeLoad.findNext(getLoadBucket(lifecycle.GetLoad(spec))+1) == bucketCount {
 			continue
 		}
 		if s.visitSome(pool.members, s.remaining, visit) {

@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // expectSave fails unless the task's instance has been asked to save its state, without a target.
@@ -85,9 +88,6 @@ func TestOverrunningJobResumesAfterACutUntilItsEviction(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("job", 100, second, hour, asProgram, mayOverrun, withMemory(cellMemory), onPlatform("p0"), withGracePeriod(3*second))
 	s.advanceEndless("job", 3*minute)
-	for s.tasks["job"].Reservation[0].End < s.now+minute {
-		s.advanceEndless("job", second)
-	}
 	s.submit("other/booking", 100, 10*second, 41*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+30*second))
 	s.expectReservedWindow("other/booking", true)
 	s.publish("p0-c0", 200, s.newStep(29*second, 2000))
@@ -109,7 +109,7 @@ func TestSaveTimeCoversAllVictimsThatShareABackplane(t *testing.T) {
 			func(spec *pb.Spec) { spec.StateBytes = stateBytes })
 		s.advance(5 * second)
 		start := s.submit("critical", 100, second, 10*hour, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+bookingDelay)).Decision.WindowStart
-		saveStart := start - minSaveTime - drainLeadFactor*s.planner.replicas.EstimateTransferTime("p0-c0", jobCount*stateBytes)
+		saveStart := start - preemption.CaptureTime - drainLeadFactor*s.planner.replicas.EstimateTransferTime("p0-c0", jobCount*stateBytes)
 		if saveStart < s.now {
 			t.Errorf("the window starts %d ms before the end of the saves", s.now-saveStart)
 		}
@@ -118,4 +118,35 @@ func TestSaveTimeCoversAllVictimsThatShareABackplane(t *testing.T) {
 			s.expectSave(requestID)
 		}
 	}
+}
+
+// checkCriticalTaskDuringSave submits a critical task of tenant, with 15 s of slack, for the power of "job". It returns an error unless that task succeeds.
+func (s *testShard) checkCriticalTaskDuringSave(tenant string) error {
+	s.Helper()
+	s.expectSave("job")
+	command := newSubmitCommand("urgent", s.newSpec(1300, 5*second, 20*second, asCritical, onPlatform("p0")))
+	command.GetSubmit().Tenant = tenant
+	s.execute(command)
+	s.advanceEndless("job", 21*second)
+	if status := s.tasks["urgent"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		return fmt.Errorf("the critical task has status=%v, expected a success", status)
+	}
+	return nil
+}
+
+func TestCriticalTaskPreemptsAJobThatSavesForAPreemption(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 600*second, 620*second, asProgram, asBatch, withoutSuspension, withGracePeriod(40*second), onPlatform("p0"))
+	s.advance(5 * second)
+	s.submit("first", 1000, 30*second, 2*minute, asCritical, onPlatform("p0"))
+	s.advance(2 * second)
+
+	require.NoError(t, s.checkCriticalTaskDuringSave("default"))
+}
+
+func TestCriticalTaskPreemptsAnOverrunThatSavesForTheQuotaOfAnotherTenant(t *testing.T) {
+	s := newShardWithOverrun(t, 10*minute, asBatch, withMemory(cellMemory), withGracePeriod(minute), withSmallState)
+	s.submit("waiter", 300, 5*second, 100*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+	require.NoError(t, s.checkCriticalTaskDuringSave("other"))
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 func TestPreemptionForPowerLeavesASaveTimeIfSuspensionIsForbidden(t *testing.T) {
-	for timeout, expectedDelay := range map[int64]int64{hour: minSaveTime, 7 * second: minSaveTime / 2} {
+	for timeout, expectedDelay := range map[int64]int64{hour: preemption.CaptureTime, 7 * second: 1_900, 9 * second: 3_800} {
 		s := newTestShard(t, 3, 1)
 		s.submit("job", 1000, 2*hour, 24*hour, asCrashSafeProgram, asBatch, withoutSuspension, onPlatform("p0"))
 		s.advance(5 * second)

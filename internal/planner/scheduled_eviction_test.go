@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -13,7 +14,7 @@ func TestEndedJobReleasesItsMemoryToABooking(t *testing.T) {
 	job := s.tasks["job"]
 	report := &pb.JobEndReport{Instance: &pb.Instance{TaskId: job.Id, Epoch: job.Epoch}}
 	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: job.Cell, Kind: &pb.Report_JobEnd{JobEnd: report}}}})
-	expectEqual(t, "has_job_ended", s.tasks["job"].HasJobEnded, true)
+	expectEqual(t, "has_job_ended", ledger.HasJobExited(s.tasks["job"]), true)
 	s.advance(4 * second)
 	s.expectFirstInstanceRunning("other/booking")
 	s.expectStatus("job", pb.Status_STATUS_STARTED)

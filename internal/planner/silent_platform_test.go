@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
@@ -37,7 +38,7 @@ func TestJobEndCountsIfItsPlatformReturnsAfterTheDeadline(t *testing.T) {
 	report := &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}
 	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: report}}, pb.Refusal_REFUSAL_NONE)
 
-	if task := d.state.Task(id); !task.GetHasJobEnded() {
+	if task := d.state.Task(id); !ledger.HasJobExited(task) {
 		t.Errorf("task = %v, expected an instance whose job has ended", task)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // slowedTask is a started task with less than full power or too short a profile.
@@ -113,7 +114,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		return false
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
-	if !found && (isCovered || old.Move != nil || p.findEvictionTime(now, old) == Never) {
+	if !found && (isCovered || old.Move != nil || preemption.GetReleaseTime(old) == Never) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)
@@ -131,18 +132,11 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 // resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it.
 func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 	for _, entry := range slices.Clone(cell.slowed) {
-		if entry.isCovered {
+		if entry.isCovered || entry.isOverrunning {
 			continue
 		}
-		switch old := p.state.Task(entry.id); {
-		case old.Move == nil:
-		case !entry.isOverrunning:
+		if old := p.state.Task(entry.id); old.GetMove() != nil {
 			p.speedUpTask(now, cell, old, false)
-		case !ledger.IsAccepting(old.Decision.Outcome) && mayResumeDuringMove(now, old):
-			task := lifecycle.CopyTask(old)
-			if _, found := p.continueTask(now, task, preemptNone); found {
-				_ = p.committer.CommitTasks(now, task)
-			}
 		}
 	}
 }

@@ -94,7 +94,7 @@ func TestCutThatOvertakesTheReportOfAJobsEndKeepsItsResult(t *testing.T) {
 			d.reportJobEnd(id)
 			d.reportStop(id) // An earlier answer arrives late.
 
-			if d.advance(minute); !d.state.Task(id).GetHasJobEnded() {
+			if d.advance(minute); !ledger.HasJobExited(d.state.Task(id)) {
 				t.Errorf("task = %v, expected it to await its result", d.state.Task(id))
 			}
 		})
@@ -107,13 +107,13 @@ func TestConfirmedStopEndsTheInstance(t *testing.T) {
 			d := newConfirmingDataPlane(t)
 			id := d.submitStoppableProgram(test.slack, test.forbidsSuspension)
 			test.disturb(d, id)
-			expectedReason := d.state.Task(id).GetPendingStop().GetReason()
+			expectedReason := d.state.Task(id).GetEviction().GetReason()
 			d.planner.TakeChanges()
 
 			d.reportStop(id)
 
 			task := d.planner.TakeChanges()[0].Transaction.Tasks[0]
-			if task.Status != test.expectedStatus || task.PendingStop != nil || task.Status == pb.Status_STATUS_PENDING && task.Decision.Reason != expectedReason {
+			if task.Status != test.expectedStatus || ledger.IsStopping(task) || task.Status == pb.Status_STATUS_PENDING && task.Decision.Reason != expectedReason {
 				t.Errorf("task = %v, expected status=%v and reason=%v", task, test.expectedStatus, expectedReason)
 			}
 		})
@@ -128,7 +128,7 @@ func TestJobThatForbidsSuspensionDoesNotResumeFromAPendingStop(t *testing.T) {
 	d.publish("p0-c0", false)
 	d.advance(minute)
 
-	if task := d.state.Task(id); task.PendingStop == nil || len(task.Reservation) > 0 {
+	if task := d.state.Task(id); !ledger.IsStopping(task) || len(task.Reservation) > 0 {
 		t.Fatalf("task = %v, expected a pending stop and no reservation", task)
 	}
 	if d.reportStop(id); !ledger.IsStarted(d.state.Task(id)) || d.state.Task(id).Epoch != 3 {
@@ -153,7 +153,7 @@ func TestStopOnSilentCellEndsWithoutAnAnswer(t *testing.T) {
 		d.silencePlatform("p0")
 		cutAllPower(d, id)
 
-		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
+		if d.advance(56 * second); !ledger.IsStopping(d.state.Task(id)) {
 			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
 		}
 		d.advance(second)
@@ -184,7 +184,7 @@ func TestStoppedJobOnSilentPlatformIsDecidedInTime(t *testing.T) {
 	t.Run("no other platform can take it", func(t *testing.T) {
 		d, id := startSilentStop(t, 10*second, "p0")
 
-		if d.advance(56 * second); d.state.Task(id).GetPendingStop() == nil {
+		if d.advance(56 * second); !ledger.IsStopping(d.state.Task(id)) {
 			t.Fatalf("task = %v, expected a pending stop 4 s before its deadline", d.state.Task(id))
 		}
 		d.advance(second)
@@ -222,7 +222,7 @@ func TestPendingStopEndsWithItsInstance(t *testing.T) {
 
 				d.execute(command, pb.Refusal_REFUSAL_NONE)
 
-				if d.advance(second); old.PendingStop == nil || d.state.Task(id).GetPendingStop() != nil {
+				if d.advance(second); !ledger.IsStopping(old) || ledger.IsStopping(d.state.Task(id)) {
 					t.Errorf("task = %v after %v, expected a pending stop to end", d.state.Task(id), old)
 				}
 			})
@@ -244,7 +244,7 @@ func TestDeferralShortlyBeforeItsRejectionAwaitsTheCell(t *testing.T) {
 		if d.advance(2 * second); !ledger.IsStarted(d.state.Task(id)) {
 			t.Fatalf("task = %v, expected its instance until the cell answers", d.state.Task(id))
 		}
-		if d.reportJobEnd(id); !d.state.Task(id).HasJobEnded {
+		if d.reportJobEnd(id); !ledger.HasJobExited(d.state.Task(id)) {
 			t.Errorf("task = %v, expected it to await its result", d.state.Task(id))
 		}
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOverrunIsNotIdleForABatchTaskThatDoesNotStart(t *testing.T) {
-	s := newTestShard(t, 3, 1).enableStops()
+	s := newTestShard(t, 3, 1)
 	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
 	s.submit("job", 800, 2*second, 2*hour, mayOverrun, asBatch, withMemory(cellMemory), onPlatform("p0"))
 	s.advanceEndless("job", 5*second)
@@ -50,7 +50,7 @@ func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
 				if runTime := ledger.EstimateWorkDone(s.tasks["job"], s.now) / (800 * watt); power != 800 || runTime < 10*minute+5*second {
 					violation = fmt.Errorf("the job had power=%d W and has run for %d ms, expected 800 W and at least 605 s", power, runTime)
 				}
-				require.ExpectedFailure(t, "distant-window-takes-quota-of-overrun", violation)
+				require.NoError(t, violation)
 			})
 		}
 	}

@@ -35,10 +35,10 @@ type tenant struct {
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *demotedWaiters
 	isUnderShare bool
-	// blockedOverrunIDs holds overrunning jobs that the share has kept suspended. Some may have resumed since.
-	blockedOverrunIDs []uint64
-	// suspendedOverrunIDs holds the overrunning instances without a reservation. It is nil if there is none.
-	suspendedOverrunIDs *btree.Set[uint64]
+	// lesseeIDs and windowIDs hold the tasks with a lease and with an advance reservation, and
+	// leasedPower sums those for which leasesQuota holds. All are empty without a hard quota.
+	lesseeIDs, windowIDs ledger.IDSet
+	leasedPower          int64
 	// overQuotaCounts counts the waiters in tierOverQuota without isAboveQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
@@ -82,11 +82,20 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
-	} else if owner.reserved.Power < power || owner.reserved.Get(timeline.Slots) < slotCount || hasFreedWork || task != nil && ledger.IsOverrunning(task) && holdsReservation(task) {
+	} else if owner.reserved.Power < power || owner.reserved.Get(timeline.Slots) < slotCount || hasFreedWork || old.GetLease() != nil && leasesQuota(old) && (task == nil || !leasesQuota(task)) {
 		index.markUnderShare(owner)
+	}
+	if old.GetLease() != nil && old.Move != nil && task.GetLease() == nil {
+		// A window may have waited only for this save.
+		for _, id := range owner.windowIDs {
+			p.fleet.markCellsOf(p.state.Task(id))
+		}
 	}
 	if task != nil {
 		index.updateLargest(owner)
+		if lacksLeasedQuota(task) {
+			p.noteShortfall(owner.name)
+		}
 	}
 	if owner.critical.Power > owner.quota.Share[ledger.QuotaCriticalPower] {
 		p.noteShortfall(owner.name)
@@ -125,10 +134,10 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 			t.critical = t.critical.Plus(usage)
 		}
 	}
-	if holdsReservation(task) {
+	if holdsReservation(task) || leasesQuota(task) {
 		owner.countQuotaHolder(task, sign)
 	}
-	owner.countSuspendedOverrun(task, sign)
+	owner.countLease(task, sign)
 	if len(task.Reservation) > 0 {
 		watts := sign * toWatts(task.Spec.Power)
 		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * computeExpectedEnd(task)})
@@ -167,7 +176,7 @@ func getUsage(task *ledgerpb.Task) timeline.Load {
 func holdsReservation(task *ledgerpb.Task) bool { return ledger.HoldsQuota(task) }
 
 func (t *tenantIndex) markUnderShare(owner *tenant) {
-	if owner.demoted != nil && !owner.isUnderShare {
+	if (owner.demoted != nil || len(owner.lesseeIDs) > 0) && !owner.isUnderShare {
 		owner.isUnderShare = true
 		t.underShare = append(t.underShare, owner)
 	}

@@ -1846,8 +1846,10 @@ type Task struct {
 	Verdict *Verdict `protobuf:"bytes,92,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// The time by which the task should finish so that the tasks that depend on it
 	// can meet their deadlines. It is set only if that precedes its own deadline.
-	NeededBy      *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
-	RequeueCount  uint32                 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	NeededBy     *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	RequeueCount uint32                 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	// The job has outlasted its duration, and reservation is a lease that any other task may shorten.
+	Leased        bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *Task) GetRequeueCount() uint32 {
 	return 0
 }
 
+func (x *Task) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
@@ -2256,7 +2265,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\x88\r\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xa0\r\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2298,7 +2307,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12+\n" +
 	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdict\x127\n" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
-	"\rrequeue_count\x18Q \x01(\rR\frequeueCountB\f\n" +
+	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
+	"\x06leased\x18] \x01(\bR\x06leasedB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +

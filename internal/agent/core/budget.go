@@ -75,7 +75,7 @@ func (c *Cell) updateDemand(j *job) {
 	var demand load
 	if j.phase == phaseRunning && !j.isPausedForMove() && !j.isHeldForMove() {
 		ledgerTime := c.getLedgerTime()
-		for _, segment := range j.task.Reservation {
+		for _, segment := range ledger.GetProfile(j.task) {
 			if segment.End <= ledgerTime {
 				continue
 			}

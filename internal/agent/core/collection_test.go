@@ -17,7 +17,7 @@ func exitInGap(t *testing.T) (*harness, *pb.Task, *pb.Object) {
 }
 
 func makeCollecting(task *pb.Task) *pb.Task {
-	task.Epoch, task.Reservation, task.HasJobEnded = 3, nil, true
+	task.Epoch, task.Reservation, task.Phase = 3, nil, pb.Phase_PHASE_EXITED
 	task.FencedInstance = &pb.FencedInstance{Cell: self, Epoch: 1, TaskEpoch: 3}
 	return task
 }

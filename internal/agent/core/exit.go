@@ -46,7 +46,7 @@ func (c *Cell) NotifyEnd(now int64, taskID, epoch uint64) {
 // reportEnd tells the planner that the job needs no more power, unless the exit itself can be reported.
 func (c *Cell) reportEnd(j *job) {
 	isExitReported := j.phase == phaseExited && j.report.commit == j.commit
-	if !j.hasEnded || j.task.HasJobEnded || isExitReported || !c.isSynchronized || !c.isDue(j, j.endReportAt) {
+	if !j.hasEnded || ledger.HasJobExited(j.task) || isExitReported || !c.isSynchronized || !c.isDue(j, j.endReportAt) {
 		return
 	}
 	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_JobEnd{JobEnd: &ledgerpb.JobEndReport{Instance: j.getInstance()}}})
@@ -60,11 +60,11 @@ type Halting interface {
 	HaltInstance(taskID uint64)
 }
 
-// confirmStop answers Task.PendingStop, unless the job has ended. The record grants
+// confirmStop answers PHASE_STOPPING, unless the job has ended. The record grants
 // no power, and the first answer waits until the driver has seen an exit that preceded the suspension.
 // It also ends an evicted instance, since another task has its footprint whether or not the answer arrives.
 func (c *Cell) confirmStop(j *job) {
-	if !c.isOwner(j) || j.task.PendingStop == nil || j.hasEnded {
+	if !c.isOwner(j) || !ledger.IsStopping(j.task) || j.hasEnded {
 		j.stopReportAt = 0
 		return
 	}
@@ -121,7 +121,7 @@ func (c *Cell) endCompletedWork(j *job) {
 		return
 	}
 	isAtLimit := !spec.MayOverrun && j.workDone >= spec.Power*spec.MaxDuration || ledgerTime+progressInterval >= spec.Deadline
-	if isAtLimit && !j.isPausedForMove() && ledger.SumWork(j.task.Reservation, ledgerTime, Never) == 0 {
+	if isAtLimit && !j.isPausedForMove() && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never) == 0 {
 		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec)})
 	}
 }

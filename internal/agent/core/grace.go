@@ -60,7 +60,7 @@ func (c *Cell) followGracePeriod(j *job) {
 // isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request.
 func (c *Cell) isResuming(j *job) bool {
 	ledgerTime := c.getLedgerTime()
-	return j.isSuspended && j.demand.power == 0 && ledger.SumWork(j.task.Reservation, ledgerTime, ledgerTime+1) > 0
+	return j.isSuspended && j.demand.power == 0 && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, ledgerTime+1) > 0
 }
 
 // isPrecopyAheadOfSave reports whether the job's pre-copy lacks its response to the stop signal, because the job had lost its power.

@@ -101,7 +101,7 @@ type instance struct {
 	hasEnded bool
 	// endReportAt is the earliest time of the next report of that.
 	endReportAt int64
-	// stopReportAt is the time of the next answer to Task.PendingStop, or 0 if the record has none.
+	// stopReportAt is the time of the next answer to PHASE_STOPPING, or 0 in any other phase.
 	stopReportAt int64
 	// exit is set in phaseExited.
 	exit *ledgerpb.ExitReport

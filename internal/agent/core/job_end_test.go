@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -45,7 +46,7 @@ func TestEndIsReportedUntilTheRecordShowsIt(t *testing.T) {
 	takeReport(h, (*pb.Report).GetJobEnd)
 	h.elapse(second)
 	takeReport(h, (*pb.Report).GetJobEnd)
-	task.HasJobEnded = true
+	task.Phase = ledger.PhaseExited
 	h.put(task)
 	if h.elapse(60 * second); len(h.reports) > 0 {
 		t.Errorf("reports = %v, expected none", h.reports)
@@ -139,7 +140,7 @@ func TestSavedFailureOfAnEarlierReleaseIsReportedWithoutACount(t *testing.T) {
 func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 	h := newHarness(t)
 	task, object := h.startLimitedProgram()
-	task.Reservation, task.PendingStop = nil, &pb.Decision{Cell: self}
+	task.Reservation, task.Phase, task.Eviction = nil, ledger.PhaseStopping, &pb.Eviction{}
 	h.put(task)
 	h.expectPower(0)
 	if reports := takeReports(h, (*pb.Report).GetStop); len(reports) > 0 || h.haltCount != 1 {
@@ -162,7 +163,7 @@ func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 func TestEvictedInstanceIsStoppedWithoutASession(t *testing.T) {
 	h := newHarness(t)
 	task, object := h.startLimitedProgram()
-	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	task.Reservation, task.Phase, task.Eviction = nil, ledger.PhaseStopping, &pb.Eviction{Cause: pb.EvictionCause_EVICTION_CAUSE_LIMIT, TakesFootprint: true}
 	h.put(task)
 	h.expectNoOperation(core.OperationStop)
 	h.disconnect()
@@ -181,7 +182,7 @@ func TestEvictedInstanceIsStoppedWithoutASession(t *testing.T) {
 func TestEvictedInstanceWhoseJobHasEndedDeliversItsResult(t *testing.T) {
 	h := newHarness(t)
 	task, _ := h.startLimitedProgram()
-	task.Reservation, task.PendingStop = nil, &pb.Decision{}
+	task.Reservation, task.Phase, task.Eviction = nil, ledger.PhaseStopping, &pb.Eviction{Cause: pb.EvictionCause_EVICTION_CAUSE_LIMIT, TakesFootprint: true}
 	h.put(task)
 
 	h.notifyEnd()

@@ -174,7 +174,7 @@ func (c *Cell) scheduleWorkWake(j *job) {
 // report can cost a decision, so a job that keeps falling behind waits until half
 // of what was left of its reservation has passed.
 func (c *Cell) computeProgressTime(j *job) int64 {
-	segments := j.task.Reservation
+	segments := ledger.GetProfile(j.task)
 	// The rest of such a reservation is for the grace period, which must begin now unless the job gets an extension.
 	isInStopReserve := j.task.Spec.MayOverrun && j.task.Spec.ForbidSuspension && j.task.Spec.StopGracePeriod > 0 && j.workDone >= ledger.ComputeTotalWork(j.task)
 	if j.progressSentAt == 0 || len(segments) == 0 || isInStopReserve {
@@ -190,7 +190,7 @@ func (c *Cell) needsProgressReport(j *job, remainingWork int64) bool {
 		return true // An exec job overruns.
 	}
 	ledgerTime := c.getLedgerTime()
-	shortfall := remainingWork - ledger.SumWork(j.task.Reservation, ledgerTime, Never)
+	shortfall := remainingWork - ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never)
 	overestimate := ledger.EstimateWorkDone(j.task, ledgerTime) - j.workDone
 	return shortfall > 0 && (overestimate >= shortfall || overestimate > j.task.Spec.Power*progressInterval)
 }

@@ -57,12 +57,12 @@ func (c *Cell) completeStagingWait(operation *Operation, result Result) {
 // predictSuspension returns when the job's reservation next leaves it without power, or Never if its work is done by then.
 func (c *Cell) predictSuspension(j *job) int64 {
 	end := c.getLedgerTime()
-	for _, segment := range j.task.Reservation {
+	for _, segment := range ledger.GetProfile(j.task) {
 		if segment.Start <= end {
 			end = max(end, segment.End)
 		}
 	}
-	if j.workDone+ledger.SumWork(j.task.Reservation, c.getLedgerTime(), end) >= getRequestedWork(j.task)+j.task.ExtraWork {
+	if j.workDone+ledger.SumWork(ledger.GetProfile(j.task), c.getLedgerTime(), end) >= getRequestedWork(j.task)+j.task.ExtraWork {
 		return Never
 	}
 	return end - c.clockOffset

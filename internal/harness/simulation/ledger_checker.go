@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -181,20 +182,16 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		isChanged := !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
 		hadReservation := l.hasReservation(old)
 		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion() ||
-			task.PendingStop.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && old.GetPendingStop() == nil
+			getStop(task).GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && !ledger.IsStopping(old)
 		switch {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
 		case isMemoryEviction(old, task, hadReservation):
-			if !l.isStoppedByCut(old) {
-				evictedTasks = append(evictedTasks, old)
-			}
+			evictedTasks = append(evictedTasks, old)
 		case l.isExtendedUntilEviction(old, task):
-		case restatesEviction(old, task) && slices.Equal(old.EvictorIds, task.EvictorIds) && l.findOvercommitment(l.cells[task.Cell]) != nil:
-			// A job that is shed keeps the cause of its scheduled eviction.
-		case isPreempted && isChanged && hadReservation && old.Move == nil:
+		case isPreempted && isChanged && hadReservation && old.Move == nil && task.Lease == nil:
 			victims = append(victims, old)
-		case isChanged && len(task.Reservation) > 0:
+		case isChanged && len(task.Reservation) > 0, occupiesMemory(task) && !occupiesMemory(old):
 			gainedCells[task.Cell] = true
 		}
 	}
@@ -226,9 +223,9 @@ type taskSummary struct{ task *ledgerpb.Task }
 
 func (s taskSummary) String() string {
 	t := s.task
-	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v pending stop %v evictors %v %s",
+	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v %v eviction %v lease %v %s",
 		t.Id, t.RequestId, t.Revision, t.Status, t.Decision.GetOutcome(), t.Decision.GetReason(), t.Cell, t.Epoch,
-		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.PendingStop, t.EvictorIds, t.Failure)
+		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.Phase, t.Eviction, t.Lease, t.Failure)
 }
 
 func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
@@ -464,7 +461,7 @@ func (l *ledgerChecker) findOvercommitmentBefore(cell *ledgerpb.Cell, end int64)
 func (l *ledgerChecker) listSegments(cellName string) (segments []*ledgerpb.Segment) {
 	for _, task := range l.liveTasks {
 		if task.Cell == cellName {
-			segments = append(segments, task.Reservation...)
+			segments = slices.Concat(segments, task.Reservation, task.Lease.GetSegments())
 		}
 		if move := task.Move; move.GetTarget() == cellName {
 			segments = append(append(segments, move.Reservation...), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})

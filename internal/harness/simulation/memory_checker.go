@@ -7,36 +7,43 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// occupiesMemory reports whether the task, which may be nil, has an instance that can still run. A pending stop without a cell is an eviction.
+// occupiesMemory reports whether the task, which may be nil, has an instance that can still run.
 func occupiesMemory(task *ledgerpb.Task) bool {
-	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && !task.HasJobEnded && (task.PendingStop == nil || task.PendingStop.Cell != "")
+	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && task.Phase != ledgerpb.Phase_PHASE_EXITED && !getStop(task).GetTakesFootprint()
 }
 
-func yieldsMemory(decision *ledgerpb.Decision) bool {
-	return decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && decision.Resource == umbrav1.Resource_RESOURCE_MEMORY
+// getStop returns the eviction for which task, which may be nil, is stopping, or nil.
+func getStop(task *ledgerpb.Task) *ledgerpb.Eviction {
+	if task.GetPhase() != ledgerpb.Phase_PHASE_STOPPING {
+		return nil
+	}
+	return task.Eviction
+}
+
+// explanation is a decision or an eviction.
+type explanation interface {
+	GetReason() umbrav1.ReasonCode
+	GetResource() umbrav1.Resource
+}
+
+func yieldsMemory(decision explanation) bool {
+	return decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && decision.GetResource() == umbrav1.Resource_RESOURCE_MEMORY
 }
 
 // isMemoryEviction reports whether task ends the instance of old for the memory of another.
-// A job that forbids suspension ends with its reservation in any case.
+// A job that forbids suspension ends with its reservation or its lease in any case.
 func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
-	if task.Spec.GetForbidSuspension() && !hadReservation {
+	if task.Spec.GetForbidSuspension() && (!hadReservation || task.Lease != nil) {
 		return false
 	}
 	isFenced := task.Epoch > old.GetEpoch() && task.Decision.GetVersion() != old.GetDecision().GetVersion()
-	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(task.PendingStop) || isFenced && yieldsMemory(task.Decision))
-}
-
-// isStoppedByCut reports whether old forbids suspension, has a scheduled eviction, and runs until its cell's new limits are exceeded.
-// The stop of such a job keeps the cause of that eviction, but is not for the evictor.
-func (l *ledgerChecker) isStoppedByCut(old *ledgerpb.Task) bool {
-	return old.Spec.GetForbidSuspension() && len(old.EvictorIds) > 0 && yieldsMemory(old.Decision) && l.hasReservation(old) &&
-		l.findOvercommitmentBefore(l.cells[old.Cell], old.Reservation[len(old.Reservation)-1].End) != nil
+	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(getStop(task)) || isFenced && yieldsMemory(task.Decision))
 }
 
 // restatesEviction reports whether old has a scheduled eviction, whose reason task repeats.
 func restatesEviction(old, task *ledgerpb.Task) bool {
 	const preempted = umbrav1.ReasonCode_REASON_CODE_PREEMPTED
-	return len(old.GetEvictorIds()) > 0 && old.Decision.Reason == preempted && task.Decision.Reason == preempted && task.Cell == old.Cell
+	return old.GetEviction().GetTakesFootprint() && task.Decision.Reason == preempted && task.Cell == old.Cell
 }
 
 // isExtendedUntilEviction reports whether task only restates that it was preempted, with at least the power of old at every future time.

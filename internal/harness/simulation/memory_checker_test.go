@@ -11,16 +11,11 @@ import (
 func TestCheckerDistinguishesACutFromAFutileEviction(t *testing.T) {
 	const power, reservationEnd, windowStart, windowEnd = 450_000, 5_000, 6_000, 9_000
 	for name, test := range map[string]struct {
-		cutStart int64
-		modify   func(*ledgerpb.Task)
+		reason   umbrav1.ReasonCode
 		isFutile bool
 	}{
-		"cut begins now":                {0, func(*ledgerpb.Task) {}, false},
-		"cut begins in the reservation": {reservationEnd - 1, func(*ledgerpb.Task) {}, false},
-		"cut affects only the evictor":  {reservationEnd, func(*ledgerpb.Task) {}, true},
-		"cut affects no task":           {windowEnd, func(*ledgerpb.Task) {}, true},
-		"job allows suspension":         {0, func(task *ledgerpb.Task) { task.Spec.ForbidSuspension = false }, true},
-		"no eviction was scheduled":     {0, func(task *ledgerpb.Task) { task.Decision, task.EvictorIds = &ledgerpb.Decision{}, nil }, true},
+		"cut":    {umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED, false},
+		"window": {umbrav1.ReasonCode_REASON_CODE_PREEMPTED, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(world.New(1, nil), Counters{}, 3)
@@ -28,16 +23,15 @@ func TestCheckerDistinguishesACutFromAFutileEviction(t *testing.T) {
 			cause := &ledgerpb.Decision{Reason: umbrav1.ReasonCode_REASON_CODE_PREEMPTED, Resource: umbrav1.Resource_RESOURCE_MEMORY}
 			old := &ledgerpb.Task{
 				Id: 1, RequestId: "job", Status: ledgerpb.Status_STATUS_STARTED, Cell: "p0-c0", Spec: &ledgerpb.Spec{ForbidSuspension: true},
-				Decision: cause, EvictorIds: []uint64{2}, Reservation: []*ledgerpb.Segment{{End: reservationEnd, Power: power}},
+				Decision: cause, Eviction: &ledgerpb.Eviction{BeneficiaryId: 2, TakesFootprint: true}, Reservation: []*ledgerpb.Segment{{End: reservationEnd, Power: power}},
 			}
-			test.modify(old)
 			l.taskIDs[old.RequestId], l.revisions[old.Id], l.liveTasks[old.Id] = old.Id, []*ledgerpb.Task{old}, old
 			l.liveTasks[2] = &ledgerpb.Task{Id: 2, Cell: old.Cell, Reservation: []*ledgerpb.Segment{{Start: windowStart, End: windowEnd, Power: power}}}
-			l.cells[old.Cell] = &ledgerpb.Cell{Name: old.Cell, Limits: []*ledgerpb.LimitStep{{Start: -1, Power: safetyShare + power}, {Start: test.cutStart}}}
+			l.cells[old.Cell] = &ledgerpb.Cell{Name: old.Cell, Limits: []*ledgerpb.LimitStep{{Start: -1, Power: safetyShare + power}}}
 
 			l.checkPreemptions(&ledgerpb.Transaction{Tasks: []*ledgerpb.Task{{
 				Id: old.Id, RequestId: old.RequestId, Status: old.Status, Cell: old.Cell, Spec: old.Spec,
-				Decision: old.Decision, EvictorIds: old.EvictorIds, PendingStop: cause,
+				Decision: old.Decision, Phase: ledgerpb.Phase_PHASE_STOPPING, Eviction: &ledgerpb.Eviction{Reason: test.reason, Resource: cause.Resource, TakesFootprint: true},
 			}}})
 			l.checkPreemptions(&ledgerpb.Transaction{})
 

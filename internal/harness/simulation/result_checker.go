@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -15,10 +16,10 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 			l.cluster.Failf("P3: task %d may resume from the state %q with the outputs %q", task.Id, content.StateTree, content.ResultTree)
 		}
 	}
-	if task.PendingStop != nil && old.GetPendingStop() == nil {
+	if ledger.IsStopping(task) && !ledger.IsStopping(old) {
 		l.cluster.counters["stops that await their cell"]++
 	}
-	if !old.GetHasJobEnded() || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
+	if !ledger.HasJobExited(old) || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
 		return
 	}
 	l.cluster.counters["revisions after a job's end"]++

@@ -1443,21 +1443,17 @@ type Task struct {
 	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	// The time of the last requeue. It is 0 for one before version 3 of the directory.
 	RequeuedAt int64 `protobuf:"varint,82,opt,name=requeued_at,json=requeuedAt,proto3" json:"requeued_at,omitempty"`
-	// The instance's job has ended, and its result is being stored. It needs no more power, so it is neither moved, deferred nor rejected.
-	HasJobEnded bool `protobuf:"varint,110,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	// The time from finished_at to the transaction that finished the task, from which its retention counts.
 	FinishDelay int64 `protobuf:"varint,120,opt,name=finish_delay,json=finishDelay,proto3" json:"finish_delay,omitempty"`
 	// Set in a pointer that copies another record, and after a transfer.
 	Ownership *Ownership `protobuf:"bytes,121,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	// The tasks to whose reserved windows the instance has yielded its footprint. Empty before version 3 of the directory.
-	EvictorIds []uint64 `protobuf:"varint,140,rep,packed,name=evictor_ids,json=evictorIds,proto3" json:"evictor_ids,omitempty"`
-	// The instance has lost its reservation, and gets its next decision once a StopReport confirms that its job has not ended.
-	// Only the reason and its quantities are set, and the cell unless the instance is evicted. Nil before version 3 of the directory.
-	PendingStop *Decision `protobuf:"bytes,111,opt,name=pending_stop,json=pendingStop,proto3" json:"pending_stop,omitempty"`
-	// Since the last requeue, a stop has discarded an overrun of the job. False before version 3 of the directory.
-	HasLostOverrun bool      `protobuf:"varint,141,opt,name=has_lost_overrun,json=hasLostOverrun,proto3" json:"has_lost_overrun,omitempty"`
-	Phase          Phase     `protobuf:"varint,200,opt,name=phase,proto3,enum=umbra.ledger.Phase" json:"phase,omitempty"`
-	Eviction       *Eviction `protobuf:"bytes,201,opt,name=eviction,proto3" json:"eviction,omitempty"`
+	// Only releases before 0.3.0 set the legacy fields. Decoding derives phase, eviction and estimated_duration from them.
+	LegacyHasJobEnded    bool      `protobuf:"varint,110,opt,name=legacy_has_job_ended,json=legacyHasJobEnded,proto3" json:"legacy_has_job_ended,omitempty"`
+	LegacyPendingStop    *Decision `protobuf:"bytes,111,opt,name=legacy_pending_stop,json=legacyPendingStop,proto3" json:"legacy_pending_stop,omitempty"`
+	LegacyEvictorIds     []uint64  `protobuf:"varint,140,rep,packed,name=legacy_evictor_ids,json=legacyEvictorIds,proto3" json:"legacy_evictor_ids,omitempty"`
+	LegacyHasLostOverrun bool      `protobuf:"varint,141,opt,name=legacy_has_lost_overrun,json=legacyHasLostOverrun,proto3" json:"legacy_has_lost_overrun,omitempty"`
+	Phase                Phase     `protobuf:"varint,200,opt,name=phase,proto3,enum=umbra.ledger.Phase" json:"phase,omitempty"`
+	Eviction             *Eviction `protobuf:"bytes,201,opt,name=eviction,proto3" json:"eviction,omitempty"`
 	// The rank with which the task last got or yielded a profile. Read it with ledger.GetRank.
 	Rank Rank `protobuf:"varint,202,opt,name=rank,proto3,enum=umbra.ledger.Rank" json:"rank,omitempty"`
 	// Set for an instance that runs without a reservation.
@@ -1766,13 +1762,6 @@ func (x *Task) GetRequeuedAt() int64 {
 	return 0
 }
 
-func (x *Task) GetHasJobEnded() bool {
-	if x != nil {
-		return x.HasJobEnded
-	}
-	return false
-}
-
 func (x *Task) GetFinishDelay() int64 {
 	if x != nil {
 		return x.FinishDelay
@@ -1787,23 +1776,30 @@ func (x *Task) GetOwnership() *Ownership {
 	return nil
 }
 
-func (x *Task) GetEvictorIds() []uint64 {
+func (x *Task) GetLegacyHasJobEnded() bool {
 	if x != nil {
-		return x.EvictorIds
+		return x.LegacyHasJobEnded
+	}
+	return false
+}
+
+func (x *Task) GetLegacyPendingStop() *Decision {
+	if x != nil {
+		return x.LegacyPendingStop
 	}
 	return nil
 }
 
-func (x *Task) GetPendingStop() *Decision {
+func (x *Task) GetLegacyEvictorIds() []uint64 {
 	if x != nil {
-		return x.PendingStop
+		return x.LegacyEvictorIds
 	}
 	return nil
 }
 
-func (x *Task) GetHasLostOverrun() bool {
+func (x *Task) GetLegacyHasLostOverrun() bool {
 	if x != nil {
-		return x.HasLostOverrun
+		return x.LegacyHasLostOverrun
 	}
 	return false
 }
@@ -4704,7 +4700,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xd8\x0f\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x8c\x10\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4753,14 +4749,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x1f\n" +
 	"\vrequeued_at\x18R \x01(\x03R\n" +
-	"requeuedAt\x12\"\n" +
-	"\rhas_job_ended\x18n \x01(\bR\vhasJobEnded\x12!\n" +
+	"requeuedAt\x12!\n" +
 	"\ffinish_delay\x18x \x01(\x03R\vfinishDelay\x125\n" +
-	"\townership\x18y \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12 \n" +
-	"\vevictor_ids\x18\x8c\x01 \x03(\x04R\n" +
-	"evictorIds\x129\n" +
-	"\fpending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\vpendingStop\x12)\n" +
-	"\x10has_lost_overrun\x18\x8d\x01 \x01(\bR\x0ehasLostOverrun\x12*\n" +
+	"\townership\x18y \x01(\v2\x17.umbra.ledger.OwnershipR\townership\x12/\n" +
+	"\x14legacy_has_job_ended\x18n \x01(\bR\x11legacyHasJobEnded\x12F\n" +
+	"\x13legacy_pending_stop\x18o \x01(\v2\x16.umbra.ledger.DecisionR\x11legacyPendingStop\x12-\n" +
+	"\x12legacy_evictor_ids\x18\x8c\x01 \x03(\x04R\x10legacyEvictorIds\x126\n" +
+	"\x17legacy_has_lost_overrun\x18\x8d\x01 \x01(\bR\x14legacyHasLostOverrun\x12*\n" +
 	"\x05phase\x18\xc8\x01 \x01(\x0e2\x13.umbra.ledger.PhaseR\x05phase\x123\n" +
 	"\beviction\x18\xc9\x01 \x01(\v2\x16.umbra.ledger.EvictionR\beviction\x12'\n" +
 	"\x04rank\x18\xca\x01 \x01(\x0e2\x12.umbra.ledger.RankR\x04rank\x12*\n" +
@@ -5184,7 +5179,7 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	12, // 33: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
 	14, // 34: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	13, // 35: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 36: umbra.ledger.Task.pending_stop:type_name -> umbra.ledger.Decision
+	21, // 36: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
 	50, // 37: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
 	51, // 38: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
 	52, // 39: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank

@@ -1197,9 +1197,9 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.HasLostOverrun {
+	if m.LegacyHasLostOverrun {
 		i--
-		if m.HasLostOverrun {
+		if m.LegacyHasLostOverrun {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1209,14 +1209,14 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if len(m.EvictorIds) > 0 {
+	if len(m.LegacyEvictorIds) > 0 {
 		var pksize2 int
-		for _, num := range m.EvictorIds {
+		for _, num := range m.LegacyEvictorIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.EvictorIds {
+		for _, num := range m.LegacyEvictorIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1250,8 +1250,8 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.PendingStop != nil {
-		size, err := m.PendingStop.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LegacyPendingStop != nil {
+		size, err := m.LegacyPendingStop.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1262,9 +1262,9 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
-	if m.HasJobEnded {
+	if m.LegacyHasJobEnded {
 		i--
-		if m.HasJobEnded {
+		if m.LegacyHasJobEnded {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4483,11 +4483,11 @@ func (m *Task) SizeVT() (n int) {
 		l = m.Verdict.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasJobEnded {
+	if m.LegacyHasJobEnded {
 		n += 3
 	}
-	if m.PendingStop != nil {
-		l = m.PendingStop.SizeVT()
+	if m.LegacyPendingStop != nil {
+		l = m.LegacyPendingStop.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FinishDelay != 0 {
@@ -4497,14 +4497,14 @@ func (m *Task) SizeVT() (n int) {
 		l = m.Ownership.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.EvictorIds) > 0 {
+	if len(m.LegacyEvictorIds) > 0 {
 		l = 0
-		for _, e := range m.EvictorIds {
+		for _, e := range m.LegacyEvictorIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.HasLostOverrun {
+	if m.LegacyHasLostOverrun {
 		n += 3
 	}
 	if m.Phase != 0 {
@@ -9303,7 +9303,7 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 110:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasJobEnded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyHasJobEnded", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9320,10 +9320,10 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasJobEnded = bool(v != 0)
+			m.LegacyHasJobEnded = bool(v != 0)
 		case 111:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingStop", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyPendingStop", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9350,10 +9350,10 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.PendingStop == nil {
-				m.PendingStop = &Decision{}
+			if m.LegacyPendingStop == nil {
+				m.LegacyPendingStop = &Decision{}
 			}
-			if err := m.PendingStop.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LegacyPendingStop.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9429,7 +9429,7 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.EvictorIds = append(m.EvictorIds, v)
+				m.LegacyEvictorIds = append(m.LegacyEvictorIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -9464,8 +9464,8 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.EvictorIds) == 0 {
-					m.EvictorIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.LegacyEvictorIds) == 0 {
+					m.LegacyEvictorIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -9483,14 +9483,14 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.EvictorIds = append(m.EvictorIds, v)
+					m.LegacyEvictorIds = append(m.LegacyEvictorIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field EvictorIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEvictorIds", wireType)
 			}
 		case 141:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostOverrun", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyHasLostOverrun", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9507,7 +9507,7 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasLostOverrun = bool(v != 0)
+			m.LegacyHasLostOverrun = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Phase", wireType)

@@ -63,7 +63,7 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 		decision.WindowStart, decision.WindowEnd = max(now, ComputeLatestStart(task)), task.Spec.Deadline
 		return
 	}
-	start := task.Reservation[0].Start
+	start := ledger.GetProfile(task)[0].Start
 	decision.WindowStart = start
 	decision.WindowEnd = GetReservationEnd(task)
 	decision.WindowReserved = true
@@ -97,11 +97,11 @@ func AddDecision(now int64, task *ledgerpb.Task, outcome umbrav1.Outcome, cause 
 // listChanges returns how the task's reservation, from now on, and its checkpoint interval differ from its request.
 func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	spec := task.Spec
-	lowestPower, suspendedTime, previousEnd := spec.Power, int64(0), task.Reservation[0].Start
+	lowestPower, suspendedTime, previousEnd := spec.Power, int64(0), ledger.GetProfile(task)[0].Start
 	if ledger.IsStarted(task) && previousEnd > now+StartLead {
 		previousEnd = now
 	}
-	for _, segment := range task.Reservation {
+	for _, segment := range ledger.GetProfile(task) {
 		if segment.End > now {
 			lowestPower = min(lowestPower, segment.Power)
 			suspendedTime += max(0, segment.Start-max(now, previousEnd))
@@ -128,10 +128,4 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 // IsAwaitingApproval reports whether the task waits for an operator.
 func IsAwaitingApproval(task *ledgerpb.Task) bool {
 	return task.Decision.GetOutcome() == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL
-}
-
-// HasLostReservation reports whether the task's last decision took its reservation for another task or a lower limit.
-func HasLostReservation(task *ledgerpb.Task) bool {
-	reason := task.Decision.GetReason()
-	return reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED || reason == umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED
 }

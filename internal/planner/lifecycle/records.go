@@ -51,9 +51,6 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.NeededBy = task.NeededBy
 	next.RequeueCount = task.RequeueCount
 	next.RequeuedAt = task.RequeuedAt
-	next.HasJobEnded, next.PendingStop = task.HasJobEnded, task.PendingStop
-	next.EvictorIds = task.EvictorIds
-	next.HasLostOverrun = task.HasLostOverrun
 	next.Phase, next.Eviction, next.Rank, next.Lease = task.Phase, task.Eviction, task.Rank, task.Lease
 	next.EstimatedDuration, next.ExtendedAt = task.EstimatedDuration, task.ExtendedAt
 	return next

@@ -50,12 +50,17 @@ func ToSegments(profile []timeline.Grant) []*ledgerpb.Segment {
 	return segments
 }
 
-// GetReservationEnd returns the end of the task's reservation, or 0 if it has none.
+// GetReservationEnd returns the end of the task's reservation or lease, or 0 if it has no segment.
 func GetReservationEnd(task *ledgerpb.Task) int64 {
-	if len(task.Reservation) == 0 {
-		return 0
+	if segments := ledger.GetProfile(task); len(segments) > 0 {
+		return segments[len(segments)-1].End
 	}
-	return task.Reservation[len(task.Reservation)-1].End
+	return 0
+}
+
+// GetLoad returns the job's draw at full power.
+func GetLoad(spec *ledgerpb.Spec) timeline.Load {
+	return timeline.Load{Power: spec.Power, Heat: spec.Heat}
 }
 
 // Placer is what the managers of the data plane need of the planner, which documents the methods.

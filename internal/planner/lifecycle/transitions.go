@@ -11,32 +11,52 @@ import (
 // the work that the job has while it waits, so it is rejected only shortly before its deadline.
 const MinOverrunStep = 1_000
 
-// ReplaceProfile replaces the reservation of task, a new record of a started
-// task, from now on. profile may be empty.
+// ReplaceProfile replaces the segments of the reservation or the lease of task, a new
+// record of a started task, from now on. profile may be empty.
 func ReplaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
-	running := ledger.FindSegment(task.Reservation, now)
+	running, segments := ledger.FindSegment(ledger.GetProfile(task), now), ToSegments(profile)
 	task.WorkDone = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task)))
 	task.WorkTime = max(task.WorkTime, now)
-	task.Reservation = ToSegments(profile)
 	// An unchanged grant keeps its start, so an agent whose clock is behind sees no gap.
 	if running != nil && len(profile) > 0 && profile[0].Start == now && profile[0].Load.Power == running.Power {
-		task.Reservation[0].Start = running.Start
+		segments[0].Start = running.Start
+	}
+	if lease := task.Lease; lease != nil {
+		task.Lease = &ledgerpb.Lease{Segments: segments, GrantedAt: lease.GrantedAt, ExpiresAt: lease.ExpiresAt, IsInitial: lease.IsInitial}
+		GrantLeasedWork(task)
+	} else {
+		task.Reservation = segments
 	}
 }
 
-// TrimOverrun lowers the extra work of task, a new record, to MinOverrunStep beyond workDone, if it may overrun.
+// GrantLeasedWork sets the total work of task, a new record with a lease, to what the job has done at the end of that lease.
+// A lease that ends before the deadline leaves MinOverrunStep uncovered, so the task waits for another.
+func GrantLeasedWork(task *ledgerpb.Task) {
+	spec, uncoveredTime := task.Spec, int64(MinOverrunStep)
+	if GetReservationEnd(task) >= spec.Deadline {
+		uncoveredTime = -ProfilePadding
+	}
+	task.ExtraWork = ledger.EstimateWorkDone(task, timeline.Forever) + spec.Power*(uncoveredTime-spec.Duration)
+}
+
+// TrimOverrun lowers the total work of task, a new record that may overrun, to its planned duration or to MinOverrunStep beyond workDone.
 func TrimOverrun(task *ledgerpb.Task, workDone int64) {
 	if spec := task.Spec; spec.MayOverrun {
-		task.ExtraWork = min(task.ExtraWork, max(spec.Power*ledger.OverrunGrace, workDone+spec.Power*(MinOverrunStep-spec.Duration)))
+		totalWork := max(spec.Power*(ledger.GetPlannedDuration(task)+ledger.OverrunGrace), workDone+spec.Power*MinOverrunStep)
+		task.ExtraWork = min(task.ExtraWork, totalWork-spec.Power*spec.Duration)
 	}
 }
 
-// WithdrawReservation takes the reservation from task, a new record. An instance stays on its cell if it may be suspended, or if its job has ended.
-func WithdrawReservation(now int64, task *ledgerpb.Task) {
-	if ledger.IsStarted(task) && (!task.Spec.ForbidSuspension || task.HasJobEnded) {
-		ReplaceProfile(now, task, nil)
-	} else {
-		ReleaseCell(now, task)
+// EvictFromCell is ReleaseCell for a task that yields its resources. If that discards an overrun, the task is next planned
+// for twice the run time that it has had, so its restarts are logarithmic. That estimate takes at most half of its slack.
+func EvictFromCell(now int64, task *ledgerpb.Task) {
+	spec, wasOverrunning := task.Spec, ledger.IsOverrunning(task)
+	runTime := ledger.EstimateWorkDone(task, now) / spec.Power
+	ReleaseCell(now, task)
+	if wasOverrunning && !ledger.IsOverrunning(task) {
+		task.ExtraWork = spec.Power * (runTime - spec.Duration)
+		task.EstimatedDuration = runTime + min(runTime, max(0, ComputeExpiry(task)-now)/2)
+		task.ExtraWork = spec.Power * (task.EstimatedDuration - spec.Duration)
 	}
 }
 
@@ -55,12 +75,15 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 func FenceInstance(now int64, task *ledgerpb.Task) {
 	RewindProgress(now, task)
 	task.Epoch++
-	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, false
+	task.Phase, task.Move, task.Lease = ledger.PhaseActive, nil, nil
 }
 
-// RecordJobEnd sets HasJobEnded in task, a new record of a started task, and ends its move, its pending stop and its deferral.
+// RecordJobEnd moves task, a new record of a started task, to PHASE_EXITED, and ends its move, its eviction, its lease and its deferral.
 func RecordJobEnd(now int64, task *ledgerpb.Task) {
-	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, true
+	if task.Lease != nil {
+		ReplaceProfile(now, task, nil)
+	}
+	task.Phase, task.Move, task.Eviction, task.Lease = ledger.PhaseExited, nil, nil, nil
 	if !ledger.IsAccepting(task.Decision.Outcome) {
 		AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET}).Cell = task.Cell
 	}
@@ -76,7 +99,7 @@ func WithoutMove(old *ledgerpb.Task) *ledgerpb.Task {
 // DeferOrReject gives task, a new record, its next decision: a rejection if it has no reservation and has expired.
 // A task whose job has ended needs no reservation, and keeps its decision.
 func DeferOrReject(now int64, task *ledgerpb.Task, cause Cause) {
-	if task.HasJobEnded {
+	if ledger.HasJobExited(task) {
 		return
 	}
 	if len(task.Reservation) == 0 && now >= ComputeExpiry(task) {
@@ -92,7 +115,7 @@ func FinishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
 	task.Status = status
 	task.FinishedAt = now
 	task.Reservation = nil
-	task.Move, task.PendingStop, task.HasJobEnded = nil, nil, false
+	task.Phase, task.Move, task.Eviction, task.Lease = ledger.PhaseFinished, nil, nil, nil
 	if task.StartedAt == 0 {
 		task.Cell = ""
 	}
@@ -118,7 +141,7 @@ func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
 	task.RequeueCount++
 	task.Cell, task.StorageCells = "", nil
 	task.StartedAt, task.FinishedAt = 0, 0
-	task.NeededBy, task.HasLostOverrun = 0, false
+	task.NeededBy, task.EstimatedDuration = 0, 0
 	task.ExitCode, task.Failure = nil, ""
 	task.FailedAttempts, task.Restart = 0, nil
 	if content := task.Checkpoint.GetContent(); ledger.HasData(content) && len(content.StateTree) == 0 {

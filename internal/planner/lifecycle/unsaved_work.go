@@ -38,16 +38,24 @@ func ComputeWorkAfterCheckpoint(task *ledgerpb.Task) int64 {
 // GetGracePeriod returns how long a move that begins at now waits for the job to
 // save its state. A suspended job cannot handle its signal, and gets none.
 func GetGracePeriod(now int64, task *ledgerpb.Task) int64 {
-	if task.Spec.StopGracePeriod == 0 || ledger.FindSegment(task.Reservation, now).GetPower() == 0 {
+	if task.Spec.StopGracePeriod == 0 || ledger.FindSegment(ledger.GetProfile(task), now).GetPower() == 0 {
 		return 0
 	}
 	return task.Spec.StopGracePeriod
 }
 
+// computeNeededWork is ComputeRemainingWork, but at most MinOverrunStep for a job on a lease, which may exit at any time.
+func computeNeededWork(now int64, task *ledgerpb.Task) int64 {
+	if task.Lease != nil {
+		return min(ComputeRemainingWork(now, task), task.Spec.Power*MinOverrunStep)
+	}
+	return ComputeRemainingWork(now, task)
+}
+
 // ComputeNewInstanceWork returns the work to reserve for a new instance of the task. For a started
 // task it includes what the move loses, and its grace period up to half of its slack.
 func ComputeNewInstanceWork(now int64, task *ledgerpb.Task) int64 {
-	work := ComputeRemainingWork(now, task)
+	work := computeNeededWork(now, task)
 	if !ledger.IsStarted(task) {
 		return work
 	}
@@ -61,7 +69,7 @@ func ComputeReservedGraceTime(now int64, task *ledgerpb.Task) int64 {
 
 // ComputeLatestHandoff returns the last time at which the target of a move that begins at now can take over and meet the deadline.
 func ComputeLatestHandoff(now int64, task *ledgerpb.Task) int64 {
-	spec, work := task.Spec, ComputeRemainingWork(now, task)+EstimateLostWork(now, task, InterruptionMove)
+	spec, work := task.Spec, computeNeededWork(now, task)+EstimateLostWork(now, task, InterruptionMove)
 	return spec.Deadline - timeline.DivideUp(work, spec.Power) - GetPaddingTime(task) - MinFinishMargin
 }
 
@@ -90,6 +98,6 @@ func FinishesSoonerInPlace(now int64, task *ledgerpb.Task) bool {
 func IsHandoffTooStale(now int64, task *ledgerpb.Task, savedWork int64) bool {
 	spec, availableTime := task.Spec, task.Spec.Deadline-now
 	canStay := ComputeUncoveredWork(task) == 0 || task.Move.Target == "" && !spec.ForbidSuspension
-	return spec.Exec != nil && canStay && ComputeRemainingWork(now, task)/spec.Power <= availableTime &&
-		(ledger.ComputeTotalWork(task)-savedWork)/spec.Power > availableTime+MaxWorkError
+	return spec.Exec != nil && canStay && computeNeededWork(now, task)/spec.Power <= availableTime &&
+		(min(ledger.ComputeTotalWork(task), ledger.EstimateWorkDone(task, now)+computeNeededWork(now, task))-savedWork)/spec.Power > availableTime+MaxWorkError
 }

@@ -32,7 +32,7 @@ const MaxWorkError = 500
 
 // ComputeRemainingWork returns the work that the task has left at now.
 func ComputeRemainingWork(now int64, task *ledgerpb.Task) int64 {
-	if task.HasJobEnded {
+	if ledger.HasJobExited(task) {
 		return 0
 	}
 	return max(0, ledger.ComputeTotalWork(task)-ledger.EstimateWorkDone(task, now))

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"cmp"
-	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -134,7 +133,7 @@ func (m *Monitor) ReviewCollections(now int64, cell *ledger.Cell) {
 	if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell) && !ledger.HasDiskFault(cell.Record) {
 		return
 	}
-	for _, task := range slices.Collect(cell.StartedTasks) {
+	for task := range m.state.RereadTasks(cell.StartedTasks) {
 		fenced := ledger.GetFencedInstance(task)
 		if fenced != nil && (!m.mayReturnResult(now, task, fenced) || !fenced.HasExited && now < lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task))-recoveryMargin) {
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))

@@ -229,7 +229,7 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < m.health.sharedFaultAt+sharedRecoveryTime {
 		return
 	}
-	for _, task := range slices.Collect(cell.Tasks()) {
+	for task := range m.state.RereadTasks(cell.Tasks()) {
 		if ledger.IsStarted(task) && task.Cell == cell.Name && ledger.NeedsObject(task.Spec) {
 			m.abandonBlockedJob(now, task, quarantine)
 		}

@@ -37,13 +37,13 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	}
 	var queue []*ledgerpb.Task
 	var stateBytes int64
-	for _, task := range slices.Collect(cell.Tasks()) {
+	for task := range m.state.RereadTasks(cell.Tasks()) {
 		stateBytes += ledger.EstimateStateBytes(task)
 		switch {
 		case lifecycle.KeepsWindow(cell.Record, task):
 		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
-		case task.HasJobEnded, task.PendingStop != nil, !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
+		case ledger.HasJobExited(task), ledger.IsStopping(task), !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
 		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime):
 		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
@@ -52,7 +52,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	slices.SortStableFunc(queue, m.compareEvacuationOrder)
 	pipeline, isFull := m.MeasurePipeline(now, cell.Name), false
 	costLimit := m.committer.GetCost() + commit.TickCost
-	for _, task := range queue {
+	for task := range m.state.RereadTasks(slices.Values(queue)) {
 		if ledger.NeedsObject(task.Spec) && !m.isSignalledForMaintenance(now, task) {
 			isFull = isFull || pipeline.IsFullFor(task) // No job overtakes one that waits for a shorter pipeline.
 			if isFull {
@@ -73,15 +73,11 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			m.evacuationQueue.Push(cell.Name)
 			return
 		}
-		var displaced []*ledgerpb.Task
-		if !found && len(m.listBackplaneReceivers(now, task)) == 0 {
-			target, displaced, found = m.placer.FindOverrunPlacement(now, task)
-		}
 		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
 		// unless that would save none of its work. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
 		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
 		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
-		if canMove && m.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, displaced...) {
+		if canMove && m.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay

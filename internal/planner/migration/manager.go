@@ -17,7 +17,7 @@ import (
 // Placer is what the manager needs of the planner, which documents the methods.
 type Placer interface {
 	lifecycle.Placer
-	FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool)
+	MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool
 	IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool
 }
 

@@ -78,6 +78,9 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	if now >= old.Spec.Deadline {
 		return false
 	}
+	if target.Cell != nil && m.placer.MustSaveBeforeMove(now, old, target, displaced) {
+		target, displaced = lifecycle.Placement{}, nil
+	}
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
 	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
@@ -165,7 +168,7 @@ func (m *Manager) expediteMoves(now int64, cell *ledger.Cell) {
 	if cell.MoveCount == 0 || !m.isFailing(cell.Name) {
 		return
 	}
-	for _, old := range slices.Collect(cell.StartedTasks) {
+	for old := range m.state.RereadTasks(cell.StartedTasks) {
 		if old.Move != nil && !old.Move.SkipsStaging && m.mustSkipStaging(old) {
 			task := lifecycle.CopyTask(old)
 			task.Move = ledger.CopyMessage(old.Move)
@@ -241,7 +244,7 @@ func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *led
 	now, move := transaction.Time, task.Move
 	task.MoveCount++
 	if move.Target == "" {
-		lifecycle.ReleaseCell(now, task)
+		lifecycle.EvictFromCell(now, task)
 		m.placer.DecideOrReject(now, task, move.Reason)
 		return nil
 	}
@@ -249,7 +252,7 @@ func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *led
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "target cell %q has not verified the checkpoint", move.Target)
 	}
 	lifecycle.FenceInstance(now, task)
-	task.Cell = move.Target
+	task.Cell, task.Eviction = move.Target, nil
 	task.Reservation = slices.DeleteFunc(slices.Clone(move.Reservation), func(segment *ledgerpb.Segment) bool { return segment.End <= now })
 	m.placer.DecideOrReject(now, task, move.Reason)
 	return nil

@@ -58,12 +58,13 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		SubmittedAt:        block.convertTime(task.SubmittedAt),
 		StartedAt:          block.convertTime(task.StartedAt),
 		FinishedAt:         block.convertTime(task.FinishedAt),
-		Reservation:        block.convertSegments(task.Reservation),
+		Reservation:        block.convertSegments(ledger.GetProfile(task)),
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(ledger.GetCheckpointPeriod(task)),
 		CheckpointMode:     ledger.GetPresentMode(task),
 		CheckpointFailure:  describeCheckpointFailure(task),
 		NeededBy:           ToTimestamp(task.NeededBy),
+		Leased:             task.Lease != nil,
 		RequeueCount:       task.RequeueCount,
 		MoveCount:          task.MoveCount,
 		FailedAttempts:     task.FailedAttempts,
@@ -95,7 +96,7 @@ func ComputeState(task *ledgerpb.Task, now int64) umbrav1.TaskState {
 		return umbrav1.TaskState(slices.Index(statusByState[:], task.Status))
 	case task.Move != nil:
 		return umbrav1.TaskState_TASK_STATE_MOVING
-	case task.HasJobEnded, ledger.FindSegment(task.Reservation, now).GetPower() > 0:
+	case ledger.HasJobExited(task), ledger.FindSegment(ledger.GetProfile(task), now).GetPower() > 0:
 		return umbrav1.TaskState_TASK_STATE_RUNNING
 	default:
 		return umbrav1.TaskState_TASK_STATE_SUSPENDED

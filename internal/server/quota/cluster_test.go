@@ -178,7 +178,7 @@ func (c *testCluster) runTicks(shard int) {
 		c.t.Errorf("shard %d refused transactions: %v", shard, errs)
 	}
 	for _, task := range c.states[shard].Tasks() {
-		if task.PendingStop != nil {
+		if ledger.IsStopping(task) {
 			stop := &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}}
 			leader.Execute(c.now, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: task.Cell, Kind: &ledgerpb.Report_Stop{Stop: stop}}}})
 			c.runTicks(shard)
@@ -239,7 +239,7 @@ func (c *testCluster) describeTask(shard int, requestID string) string {
 	task, state := c.states[shard].FindTask(testTenant, requestID), "waiting"
 	if task.GetMove() != nil {
 		state = "saving"
-	} else if len(task.GetReservation()) > 0 {
+	} else if len(task.GetReservation())+len(task.GetLease().GetSegments()) > 0 {
 		state = "running"
 	}
 	return fmt.Sprint(state, " ", task.GetEpoch())

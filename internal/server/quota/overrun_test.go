@@ -72,7 +72,7 @@ func TestOverrunKeepsItsQuotaFromARemoteWaiterThatCouldNotStart(t *testing.T) {
 	}
 }
 
-func TestQuotaOfAnOverrunGoesToItsClaimantAndNotToAStoppedJob(t *testing.T) {
+func TestJobsThatLoseTheirOverrunsToEachOtherRestartLogarithmically(t *testing.T) {
 	c := newTestCluster(t, 3, 1000)
 	for shard := range 3 {
 		c.submitTask(shard, "job", 800, umbrav1.Priority_PRIORITY_STANDARD, forbidSuspension, allowOverrun, func(spec *ledgerpb.Spec) { spec.StopSignal, spec.StopGracePeriod = "", 0 })
@@ -81,9 +81,11 @@ func TestQuotaOfAnOverrunGoesToItsClaimantAndNotToAStoppedJob(t *testing.T) {
 
 	c.advanceTime(60 * second)
 
-	c.expectTask(0, "job", "waiting 2")
-	c.expectTask(1, "job", "waiting 2")
-	c.expectTask(2, "job", "running 1")
+	for shard, state := range c.states {
+		if task := state.FindTask(testTenant, "job"); task.Epoch == 0 && shard < 2 || task.Epoch > 8 {
+			t.Errorf("the job of shard %d has epoch=%d, expected at most 4 instances, and one at least on the first two shards", shard, task.Epoch)
+		}
+	}
 }
 
 func TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard(t *testing.T) {
@@ -102,5 +104,5 @@ func TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard(t *testing.T) {
 	if state := c.describeTask(0, "job"); state != "running 1" {
 		violation = fmt.Errorf("the job is %q, expected it to run until the window of the waiter is near", state)
 	}
-	require.ExpectedFailure(t, "distant-window-takes-quota-of-overrun", violation)
+	require.NoError(t, violation)
 }

@@ -1,0 +1,89 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Times, in milliseconds.
+const (
+	// minExtension is the least run time that a job asks for when it has done its
+	// work without exiting. A job that has run longer asks for half of its run time.
+	minExtension = 5_000
+	// minQuotaExtension is the least run time to which an energy quota shortens an extension.
+	minQuotaExtension = 100
+)
+
+// extendWork grants task, a new record that has done all its work without
+// exiting, more. It reports whether max_duration and the deadline allow any.
+func extendWork(now int64, task *ledgerpb.Task) bool {
+	spec := task.Spec
+	runTime := task.WorkDone / spec.Power
+	limit := max(spec.MaxDuration, task.EstimatedDuration) + ledger.OverrunGrace - runTime
+	if ledger.IsOverrunning(task) {
+		limit = lifecycle.MinOverrunStep
+	}
+	extension := min(max(minExtension, runTime/2), spec.Deadline-now-lifecycle.ProfilePadding, limit)
+	if extension <= 0 {
+		return false
+	}
+	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
+	return true
+}
+
+// mayExtendReservation reports whether a started task may get more of its cell's load. Unless it was
+// deferred, a job runs on during its move to another cell, and during a save that needs its stop signal.
+func mayExtendReservation(task *ledgerpb.Task) bool {
+	return task.Move == nil || (task.Move.Target != "" || task.Spec.StopGracePeriod > 0) && ledger.IsAccepting(task.Decision.Outcome)
+}
+
+// limitExtension shortens the extension after runTime of task, a new record, to its tenant's free energy quota.
+// If that is less than minQuotaExtension, it returns false and leaves an extension for which the task must wait.
+func (p *Planner) limitExtension(task *ledgerpb.Task, runTime int64) bool {
+	owner, spec := p.getTenant(task.Tenant), task.Spec
+	limit := owner.quota.Total[ledger.QuotaWork]
+	if limit == ledger.UnlimitedQuota || spec.MayOverrun {
+		return true
+	}
+	// Within the total, the job may reuse what it holds, also beyond the share.
+	freeWork := max(owner.quota.GetFree(getQuotaPriority(task))[ledger.QuotaWork], min(0, limit-owner.quota.GetHeld()[ledger.QuotaWork]))
+	freeWork += ledger.GetReservedQuota(p.state.Task(task.Id))[ledger.QuotaWork]
+	extension, maxTime := ledger.ComputeTotalWork(task)/spec.Power-runTime, 1000*max(0, freeWork)/spec.Power
+	minTime := min(extension, minQuotaExtension, max(1, 1000*limit/spec.Power))
+	if maxTime < extension {
+		task.ExtraWork = spec.Power * (runTime + max(minTime, maxTime) - spec.Duration)
+	}
+	return maxTime >= minTime
+}
+
+// trimExtension drops the unused extension of task, a new record of a job that yielded
+// its quota, if the job is stopped and would otherwise exceed the energy quota by itself.
+func (p *Planner) trimExtension(task *ledgerpb.Task) {
+	if _, isExceeded := p.checkQuotaSize(task); isExceeded && !ledger.IsStarted(task) {
+		task.ExtraWork = min(task.ExtraWork, max(0, task.WorkDone+task.Spec.Power*(minQuotaExtension-task.Spec.Duration)))
+	}
+}
+
+// suspendForQuota commits task, a new record whose extension exceeds the free energy quota, and takes its quota.
+// It changes nothing while the job moves, or may still exit in the padding of its profile.
+func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Result {
+	if task.Move != nil || task.WorkTime < lifecycle.GetReservationEnd(task) {
+		return commit.EmptyResult
+	}
+	if spec := task.Spec; spec.ForbidSuspension && spec.StopGracePeriod > 0 {
+		// The job needs power to handle its stop signal.
+		extraWork := task.ExtraWork
+		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
+		if _, isContinued := p.continueTask(now, task, preemptNone); !isContinued {
+			task.ExtraWork = extraWork
+		}
+	}
+	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+	if holder := p.state.Task(task.Id); holdsReservation(holder) {
+		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, 1000*ledger.GetQuotaDemand(holder)[ledger.QuotaWork], 0))
+	}
+	return result
+}

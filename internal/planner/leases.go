@@ -1,0 +1,269 @@
+package planner
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// leaseMoveDelay is the milliseconds for which a job whose lease has ended waits on its cell before it looks for another.
+const leaseMoveDelay = 5_000
+
+// reconcileTransaction makes the leases and the evictions follow the transaction's changes, in that transaction.
+func (p *Planner) reconcileTransaction(transaction *ledgerpb.Transaction) {
+	p.limitLeasesToQuotas(transaction)
+	var buffer [4]*ledger.Cell
+	cells := buffer[:0]
+	addCell := func(name string, isRequired bool) {
+		if name == "" || !isRequired && p.revocableCount == 0 {
+			return
+		}
+		if cell := p.state.Cell(name); cell != nil && (isRequired || cell.HasRevocableInstances()) && !slices.Contains(cells, cell) {
+			cells = append(cells, cell)
+		}
+	}
+	for _, cell := range transaction.Cells {
+		addCell(cell.Name, false)
+	}
+	for _, task := range transaction.Tasks {
+		addCell(task.Cell, task.Eviction != nil || task.Lease != nil)
+		if p.revocableCount == 0 {
+			continue
+		}
+		old := p.state.Task(task.Id)
+		for _, name := range slices.Concat([]string{old.GetCell(), task.Move.GetTarget()}, old.GetStorageCells(), task.StorageCells) {
+			addCell(name, false)
+		}
+	}
+	for _, cell := range cells {
+		preemption.ReconcileCell(p.state, p, cell, transaction)
+	}
+}
+
+// countLease observes that task is added or removed, as sign is 1 or -1.
+func (t *tenant) countLease(task *ledgerpb.Task, sign int64) {
+	if t.quotaHolders == nil || task.Lease == nil && !ledger.HasAdvanceReservation(task) {
+		return
+	}
+	ids := &t.windowIDs
+	if task.Lease != nil {
+		ids = &t.lesseeIDs
+	}
+	if ids.Contains(task.Id) == (sign > 0) {
+		return
+	}
+	if leasesQuota(task) {
+		t.leasedPower += sign * task.Spec.Power
+	}
+	if sign > 0 {
+		ids.Add(task.Id)
+	} else {
+		ids.Remove(task.Id)
+	}
+}
+
+// leasesQuota reports whether the task uses power quota that it does not hold.
+func leasesQuota(task *ledgerpb.Task) bool {
+	return len(task.Lease.GetSegments()) > 0 && !holdsReservation(task)
+}
+
+// lacksLeasedQuota reports whether the task's lease has ended for lack of quota.
+func lacksLeasedQuota(task *ledgerpb.Task) bool {
+	return task.Lease != nil && len(task.Lease.Segments) == 0 && task.Phase == ledger.PhaseActive && task.Eviction.GetCause() == preemption.CauseQuota
+}
+
+func (t *tenant) getLeasedQuota() ledger.QuotaAmount {
+	return ledger.QuotaAmount{ledger.QuotaPower: t.leasedPower}
+}
+
+// limitLeasesToQuotas lowers Lease.ExpiresAt in the leases whose quota the transaction takes.
+func (p *Planner) limitLeasesToQuotas(transaction *ledgerpb.Transaction) {
+	var owners []*tenant
+	for _, task := range transaction.Tasks {
+		if p.revocableCount == 0 && task.Lease == nil {
+			continue
+		}
+		if owner := p.getTenant(task.Tenant); (owner.leasedPower > 0 || task.Lease != nil) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	for _, owner := range owners {
+		for task, expiresAt := range p.listQuotaExpiries(transaction, owner) {
+			if !slices.Contains(transaction.Tasks, task) {
+				task = lifecycle.CopyTask(task)
+				transaction.Tasks = append(transaction.Tasks, task)
+			}
+			task.Lease = ledger.CopyMessage(task.Lease)
+			task.Lease.ExpiresAt = expiresAt
+		}
+	}
+}
+
+// listQuotaExpiries yields each lease of owner that outlasts the unused power quota after transaction, and when it must end.
+// A window leaves its quota unused until it begins.
+func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *tenant) iter.Seq2[*ledgerpb.Task, int64] {
+	return func(yield func(*ledgerpb.Task, int64) bool) {
+		if owner.quota.Total[ledger.QuotaPower] == ledger.UnlimitedQuota {
+			return
+		}
+		now, heldPower := transaction.Time, owner.quota.GetHeld()[ledger.QuotaPower]
+		var tasks []*ledgerpb.Task
+		var revisedIDs ledger.IDSet
+		for _, task := range transaction.Tasks {
+			if task.Tenant == owner.name {
+				heldPower += ledger.GetReservedQuota(task)[ledger.QuotaPower] - ledger.GetReservedQuota(p.state.Task(task.Id))[ledger.QuotaPower]
+				tasks = append(tasks, task)
+				revisedIDs.Add(task.Id)
+			}
+		}
+		for _, id := range slices.Concat(owner.lesseeIDs, owner.windowIDs) {
+			if !revisedIDs.Contains(id) {
+				tasks = append(tasks, p.state.Task(id))
+			}
+		}
+		budget := timeline.New()
+		budget.Add(now, Never, timeline.Load{Power: heldPower - owner.getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)})
+		for _, task := range tasks {
+			if ledger.HasAdvanceReservation(task) {
+				budget.Remove(now, task.Reservation[0].Start, timeline.Load{Power: task.Spec.Power})
+			}
+		}
+		tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return !leasesQuota(task) })
+		slices.SortFunc(tasks, preemption.CompareOccupants)
+		for _, task := range tasks {
+			use := timeline.Grant{Start: now, End: lifecycle.GetReservationEnd(task), Load: timeline.Load{Power: task.Spec.Power}}
+			// A save that a lower share has caused continues, unless another task takes the quota.
+			isSaving := task.Move != nil && heldPower <= owner.quota.GetHeld()[ledger.QuotaPower]
+			if _, time := budget.FindShortfall(use); time < use.End && !isSaving {
+				if use.End = time; !yield(task, time) {
+					return
+				}
+			}
+			budget.AddGrant(use)
+		}
+	}
+}
+
+// reviewLeases follows a change of the quota or the usage of owner. It takes what its leases have in excess, and renews the others.
+func (p *Planner) reviewLeases(now int64, owner *tenant) {
+	if len(owner.lesseeIDs) == 0 {
+		return
+	}
+	var excess []*ledgerpb.Task
+	for task, expiresAt := range p.listQuotaExpiries(&ledgerpb.Transaction{Time: now}, owner) {
+		if expiresAt <= now {
+			excess = append(excess, task)
+		}
+	}
+	p.takeQuota(now, excess, Never, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, Resource: umbrav1.Resource_RESOURCE_POWER, Requested: owner.leasedPower})
+	for _, id := range owner.lesseeIDs {
+		if task := p.state.Task(id); isSlowed(task) {
+			p.fleet.markChanged(p.fleet.cells.Get(task.Cell))
+		}
+	}
+}
+
+// renewCellLeases gives the load that a fill of the cell has left to its leases.
+func (p *Planner) renewCellLeases(now int64, cell *cellEntry) {
+	var tasks []*ledgerpb.Task
+	for index := 0; cell.HasLeases() && index < len(cell.slowed); index++ {
+		if entry := &cell.slowed[index]; entry.isOverrunning {
+			tasks = append(tasks, p.state.Task(entry.id))
+		}
+	}
+	p.renewLeases(now, tasks...)
+}
+
+// renewLeases commits a new lease for each of tasks, which are overrunning instances, that gains by it. It reports whether any does.
+func (p *Planner) renewLeases(now int64, tasks ...*ledgerpb.Task) bool {
+	requestLeases := func(tasks []*ledgerpb.Task) *ledgerpb.Transaction {
+		transaction := p.committer.NewTransaction(now)
+		for _, old := range tasks {
+			task := lifecycle.CopyTask(old)
+			preemption.RequestLease(now, task)
+			task.Lease.IsInitial = task.Lease.IsInitial || old.Lease == nil
+			transaction.Tasks = append(transaction.Tasks, task)
+		}
+		return transaction
+	}
+	if tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return !p.mayRenewLease(now, task) }); len(tasks) == 0 {
+		return false
+	}
+	trial := requestLeases(tasks)
+	p.reconcileTransaction(trial)
+	var gainers []*ledgerpb.Task
+	for index, old := range tasks {
+		task := trial.Tasks[index]
+		gain := ledger.SumWork(ledger.GetProfile(task), now, Never) - ledger.SumWork(ledger.GetProfile(old), now, Never)
+		if old.Lease == nil || gain >= old.Spec.Power*minSpeedup || gain > 0 && lifecycle.ComputeUncoveredWork(task) < lifecycle.ComputeUncoveredWork(old) {
+			gainers = append(gainers, old)
+		}
+	}
+	return len(gainers) > 0 && p.committer.Commit(requestLeases(gainers)) == nil
+}
+
+// mayRenewLease reports whether an overrunning instance may get more power. It gets none while the servers reclaim its quota for another shard.
+func (p *Planner) mayRenewLease(now int64, task *ledgerpb.Task) bool {
+	if task.Lease == nil {
+		return ledger.NeedsReconciliation(task)
+	}
+	hasEnded := lifecycle.GetReservationEnd(task) <= now
+	if ledger.IsStopping(task) || hasEnded && task.Spec.ForbidSuspension || task.Move != nil && !mayResumeDuringMove(now, task) {
+		return false
+	}
+	owner := p.getTenant(task.Tenant)
+	return owner.getPowerLimit(overrunPriority) == owner.getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)
+}
+
+// getPowerLimit returns the power that the tenant's tasks of at most priority may hold on this shard.
+func (t *tenant) getPowerLimit(priority umbrav1.Priority) int64 {
+	return t.quota.GetFree(priority).Plus(t.quota.GetHeld())[ledger.QuotaPower]
+}
+
+// amendLease follows a change of the deadline or the max_duration of task, a new record with a lease.
+func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
+	if task.Spec.MayOverrun {
+		if lifecycle.GetReservationEnd(task) > now {
+			preemption.RequestLease(now, task)
+		}
+		return
+	}
+	lifecycle.ReplaceProfile(now, task, nil)
+	task.Lease = nil
+	if !ledger.IsStopping(task) && mayExtendReservation(task) {
+		p.continueTask(now, task, preemptNone)
+	}
+}
+
+// postponeWindowForSave returns the next revision of the task whose window would leave task, the first leased revision of
+// old, less than its save time. The result is empty if there is no such window, or its task lacks the slack for a later one.
+func (p *Planner) postponeWindowForSave(now int64, old, task *ledgerpb.Task) (revisions []*ledgerpb.Task) {
+	cell, trial := p.fleet.cells.Get(task.Cell), ledger.CopyMessage(task)
+	preemption.ReconcileCell(p.state, p, cell.Cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{trial}})
+	booking := p.state.Task(trial.Eviction.GetBeneficiaryId())
+	if !ledger.HasAdvanceReservation(booking) || booking.Cell != cell.name || ledger.HasScheduledEviction(old) {
+		return nil
+	}
+	saveEnd := preemption.FindSaveEnd(p, now, []preemption.Victim{{Task: old, ReleaseAt: booking.Reservation[0].Start, IsFenced: true}})
+	preemption.DelayForSaves(now, booking, saveEnd, func(start int64) bool {
+		demand := p.newCellDemand(now, booking, cell)
+		demand.Start = start
+		profile, isFound := p.fitProfile(now, booking, cell, &demand)
+		if isFound && start > booking.Reservation[0].Start && profile[0].Start <= saveEnd {
+			postponed := lifecycle.CopyTask(booking)
+			cause, _ := lifecycle.ToCause(p.computeFootprint(booking, cell).FindShortfall(cell.GetVacancy()))
+			p.assignProfile(now, postponed, cell, profile)
+			lifecycle.DecideTask(now, postponed, cmp.Or(cause, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}))
+			revisions = append(revisions, postponed)
+		}
+		return revisions != nil
+	})
+	return revisions
+}

@@ -1,0 +1,124 @@
+package preemption
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// maxLeaseSegments bounds a lease's segments. The last one has the job's lowest power, so the bound never ends a lease.
+const maxLeaseSegments = 16
+
+// RequestLease replaces the profile of task, a new record of an instance, by a lease of its
+// full power until its deadline. ReconcileCell shortens that to what is unused, and decides the task.
+func RequestLease(now int64, task *ledgerpb.Task) {
+	lease := &ledgerpb.Lease{GrantedAt: now, ExpiresAt: task.Spec.Deadline}
+	if task.Lease != nil && lifecycle.GetReservationEnd(task) > now {
+		lease.GrantedAt, lease.IsInitial = task.Lease.GrantedAt, task.Lease.IsInitial
+	}
+	start := now
+	if segments := ledger.GetProfile(task); len(segments) > 0 && (lifecycle.IsImmediate(now, segments[0].Start) || task.Spec.ForbidSuspension) {
+		start = max(now, segments[0].Start) // The instance may have yet to begin.
+	}
+	var profile []timeline.Grant
+	if start < lease.ExpiresAt {
+		profile = []timeline.Grant{{Start: start, End: lease.ExpiresAt, Load: lifecycle.GetLoad(task.Spec)}}
+	}
+	lifecycle.ReplaceProfile(now, task, profile)
+	lease.Segments = ledger.GetProfile(task)
+	task.Lease, task.Reservation = lease, nil
+}
+
+// allotPower sets the profile of a leased occupant: one run from now on, with at most the power of its present segments.
+func (r *reconciliation) allotPower(o *occupant) {
+	task := o.task
+	end := min(o.releaseAt, task.Lease.ExpiresAt)
+	demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
+	defer func() { r.budget.AddProfile(o.profile) }()
+	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, task.Lease.Segments, r.now), end) {
+		steps := r.budget.Steps(requested.Start)
+		for index := 0; index < len(steps) && steps[index].Start < requested.End; index++ {
+			grant, free := requested, steps[index].Free()
+			grant.Start = max(grant.Start, steps[index].Start)
+			if index+1 < len(steps) {
+				grant.End = min(grant.End, steps[index+1].Start)
+			}
+			if shortfall := grant.Load.FindShortfall(free); shortfall.IsFound() {
+				o.powerClaim = newClaim(r.findPowerCause(grant.Start), 0, shortfall)
+				power := min(grant.Load.Power, free.Power)
+				if demand.Load.Heat > 0 {
+					power = min(power, timeline.MulDiv(demand.Load.Power, max(0, free.Heat), demand.Load.Heat))
+				}
+				if power < max(1, task.Spec.MinPower) {
+					return
+				}
+				grant.Load = demand.ScaleLoad(power)
+			}
+			if count := len(o.profile); count >= maxLeaseSegments-1 && o.profile[count-1].Load != grant.Load {
+				grant.Load = demand.ScaleLoad(task.Spec.MinPower)
+			}
+			o.profile = appendGrant(o.profile, grant)
+		}
+	}
+	switch {
+	case end >= lifecycle.GetReservationEnd(task):
+	case end == o.releaseAt:
+		o.powerClaim = o.footprintClaim
+	default:
+		o.powerClaim = newClaim(CauseQuota, 0, timeline.Shortfall{Resource: timeline.Power, Requested: task.Spec.Power})
+	}
+}
+
+// appendGrant appends grant, which begins at the end of profile, or lengthens the last one.
+func appendGrant(profile []timeline.Grant, grant timeline.Grant) []timeline.Grant {
+	if count := len(profile); count > 0 && profile[count-1].Load == grant.Load {
+		profile[count-1].End = grant.End
+		return profile
+	}
+	return append(profile, grant)
+}
+
+// findPowerCause returns why less power or heat is free from time on.
+func (r *reconciliation) findPowerCause(time int64) ledgerpb.EvictionCause {
+	before, after := r.budget.At(time-1).Limit, r.budget.At(time).Limit
+	if time == r.now {
+		before = r.cell.Timeline.At(time).Limit
+	}
+	if after.Power < before.Power || after.Heat < before.Heat {
+		return CauseLimit
+	}
+	return CausePreemption
+}
+
+// reviseLease gives task, the next revision of old, the allotted profile, and decides it if that is not the profile of old. It reports whether it is not.
+func (o *occupant) reviseLease(now int64, old, task *ledgerpb.Task) bool {
+	previous := lifecycle.AppendGrants(nil, ledger.GetProfile(old), now)
+	lifecycle.ReplaceProfile(now, task, o.profile)
+	lifecycle.GrantLeasedWork(task)
+	claim := o.powerClaim
+	if claim.Cause != ledgerpb.EvictionCause_EVICTION_CAUSE_UNSPECIFIED {
+		RecordClaim(now, task, claim)
+	}
+	if old.Lease != nil && slices.Equal(o.profile, previous) {
+		return false
+	}
+	if len(o.profile) == 0 && (task.Eviction == nil || task.Move != nil && task.Spec.ForbidSuspension) {
+		// The deadline has passed, or the job is leaving. The end of its power does not end the upload of its state.
+		return true
+	}
+	task.Decision = old.Decision
+	switch {
+	case len(o.profile) == 0:
+		WithdrawPower(now, task, cmp.Or(claim, GetClaim(task)))
+	case claim == Claim{} || old.Lease == nil || getEnd(o.profile) > getEnd(previous):
+		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
+	default:
+		lifecycle.DecideTask(now, task, claim.Report)
+	}
+	return true
+}

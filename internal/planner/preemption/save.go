@@ -1,0 +1,152 @@
+package preemption
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Times, in milliseconds.
+const (
+	// CaptureTime is what a job gets to capture and commit its state, besides its grace period and the transfer.
+	CaptureTime = 5_000
+	// MinSaveDelay is the least part of a save time that is worth delaying a task for.
+	MinSaveDelay = 1_000
+	// ReservedSlack is the slack that a task keeps when it waits for a save.
+	ReservedSlack = 2_000
+	// minUnsavedTime is the least run time for whose save a task waits. It keeps a job that has just restarted from delaying that task again.
+	minUnsavedTime = 1_000
+	// maxInitialRun bounds how long a restarted instance runs before a save whose time has already come.
+	maxInitialRun = 5_000
+)
+
+// TransferFactor times its size crosses the backplane when a state is saved, once for each copy.
+const TransferFactor = ledger.RequiredCopies
+
+// Link estimates the transfers of saves.
+type Link interface {
+	// EstimateSaveTransfer returns the milliseconds that byteCount of the task's save take, behind the other transfers of its platform.
+	EstimateSaveTransfer(task *ledgerpb.Task, byteCount int64) int64
+}
+
+// ComputeSaveTime returns how long before its release an instance begins to save its state. stateBytes sums
+// the states that are saved for the same release, its own included. This is the only formula for saves.
+func ComputeSaveTime(link Link, task *ledgerpb.Task, stateBytes int64) int64 {
+	return task.Spec.StopGracePeriod + CaptureTime + link.EstimateSaveTransfer(task, TransferFactor*stateBytes)
+}
+
+// CanSave reports whether a save that begins at now keeps work of the task's program that a fence would discard.
+func CanSave(now int64, task *ledgerpb.Task) bool {
+	return task.Spec.Exec != nil && ledger.IsStarted(task) && !ledger.HasJobExited(task) && !ledger.IsStopping(task) &&
+		(ledger.CanSaveAtAnyTime(task) || lifecycle.GetGracePeriod(now, task) > 0)
+}
+
+// IsWorthSaving reports whether another task should wait at now for a save of the task's instance.
+func IsWorthSaving(now int64, task *ledgerpb.Task) bool {
+	if task.Move != nil {
+		return task.Spec.Exec != nil
+	}
+	return CanSave(now, task) && (task.MoveCount == 0 || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*minUnsavedTime)
+}
+
+// Victim is an instance that loses its power or its footprint to another task at ReleaseAt.
+type Victim struct {
+	Task      *ledgerpb.Task
+	ReleaseAt int64
+	// IsFenced is false if the instance is only suspended, and so needs time only for its stop signal.
+	IsFenced bool
+}
+
+// FindSaveEnd returns the time until which the other task must wait so that each of victims gets its whole save time, or 0 if each does.
+func FindSaveEnd(link Link, now int64, victims []Victim) (saveEnd int64) {
+	victims = slices.DeleteFunc(victims, func(victim Victim) bool { return !IsWorthSaving(now, victim.Task) })
+	var stateBytes int64
+	for _, victim := range victims {
+		if victim.IsFenced {
+			stateBytes += ledger.EstimateStateBytes(victim.Task)
+		}
+	}
+	for _, victim := range victims {
+		duration := victim.Task.Spec.StopGracePeriod
+		if victim.IsFenced {
+			duration = ComputeSaveTime(link, victim.Task, stateBytes)
+		}
+		if end := cmp.Or(victim.Task.Move.GetStartedAt(), now) + duration; end > max(now, victim.ReleaseAt) {
+			saveEnd = max(saveEnd, end)
+		}
+	}
+	return saveEnd
+}
+
+// DelayForSaves calls fitFrom with ever earlier starts of task until it returns true, and reports whether it has. The first
+// is saveEnd, or the last start that leaves the task ReservedSlack, or half of its slack if that is less. So saves delay a task, but never exclude it.
+func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(start int64) bool) bool {
+	slack := min(lifecycle.ComputeLatestHandoff(now, task), task.Spec.Deadline-lifecycle.RejectionMargin) - now
+	delay := saveEnd - now
+	minDelay := max(lifecycle.StartLead+1, min(delay, MinSaveDelay))
+	for delay = min(delay, slack-min(ReservedSlack, slack/2)); delay >= minDelay; delay /= 2 {
+		if fitFrom(now + delay) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeSignalTime returns the Eviction.SignalAt of task, an instance with an eviction. stateBytes is as for ComputeSaveTime.
+func computeSignalTime(link Link, now int64, task *ledgerpb.Task, stateBytes int64) int64 {
+	spec, profileEnd, fenceTime := task.Spec, lifecycle.GetReservationEnd(task), getFenceTime(task)
+	canHandleSignal := spec.StopGracePeriod > 0 && profileEnd > now
+	if spec.Exec == nil || lifecycle.ComputeUncoveredWork(task) == 0 {
+		return 0
+	}
+	signalAt := int64(timeline.Forever)
+	if canHandleSignal && (task.Lease == nil || fenceTime != timeline.Forever || ledger.SavesOnStopSignal(task)) {
+		signalAt = profileEnd - spec.StopGracePeriod
+	}
+	if now < fenceTime && fenceTime != timeline.Forever && (canHandleSignal || ledger.CanSaveAtAnyTime(task)) {
+		saveTime := ComputeSaveTime(link, task, stateBytes)
+		if !canHandleSignal {
+			saveTime -= spec.StopGracePeriod
+		}
+		signalAt = min(signalAt, fenceTime-saveTime)
+	}
+	if signalAt == timeline.Forever {
+		return 0
+	}
+	signalAt = max(signalAt, now, computeInitialRunEnd(task))
+	if ledger.SavesOnStopSignal(task) {
+		// A suspended job cannot handle its signal.
+		for _, segment := range ledger.GetProfile(task) {
+			if segment.End > signalAt {
+				return max(signalAt, segment.Start)
+			}
+		}
+	}
+	return signalAt
+}
+
+// getFenceTime returns when the eviction of task ends its instance, or timeline.Forever.
+func getFenceTime(task *ledgerpb.Task) int64 {
+	if task.Spec.ForbidSuspension {
+		return min(lifecycle.GetReservationEnd(task), GetReleaseTime(task))
+	}
+	return GetReleaseTime(task)
+}
+
+// computeInitialRunEnd returns until when an instance that has started on its lease runs before it saves: for half of that lease.
+// If the lease has room for the grace period, the run ends early enough for that. The result is 0 for any other instance.
+func computeInitialRunEnd(task *ledgerpb.Task) int64 {
+	if !task.Lease.GetIsInitial() {
+		return 0
+	}
+	duration := lifecycle.GetReservationEnd(task) - task.Lease.GrantedAt
+	runTime := duration / 2
+	if spareTime := duration - task.Spec.StopGracePeriod; spareTime >= minUnsavedTime {
+		runTime = min(runTime, maxInitialRun, spareTime)
+	}
+	return task.Lease.GrantedAt + runTime
+}

@@ -1,0 +1,218 @@
+package planner
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// EstimateSaveTransfer implements preemption.Link.
+func (p *Planner) EstimateSaveTransfer(task *ledgerpb.Task, byteCount int64) int64 {
+	pendingBytes := -getPendingSaveBytes(p.state.Task(task.Id))
+	for _, cell := range p.replicas.FindPlatformOf(task.Cell).Cells {
+		pendingBytes += p.fleet.cells.Get(cell.Name).pendingSaveBytes
+	}
+	return p.replicas.EstimateTransferTime(task.Cell, byteCount+preemption.TransferFactor*pendingBytes)
+}
+
+// getPendingSaveBytes returns the size of the state that task, which may be nil, saves for its eviction, or 0.
+func getPendingSaveBytes(task *ledgerpb.Task) int64 {
+	if !ledger.IsStarted(task) || task.Eviction.GetSignalAt() == 0 {
+		return 0
+	}
+	return ledger.EstimateStateBytes(task)
+}
+
+func (p *Planner) estimateSaveTime(task *ledgerpb.Task) int64 {
+	return preemption.ComputeSaveTime(p, task, ledger.EstimateStateBytes(task))
+}
+
+// listVictims returns the instances that lose their profile if task gets profile on cell, and displaced replace their tasks.
+func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell, profile []timeline.Grant, displaced []*ledgerpb.Task) (victims []preemption.Victim) {
+	for _, revision := range displaced {
+		if old := p.state.Task(revision.Id); ledger.IsStarted(old) && revision.Eviction != old.Eviction {
+			victim := preemption.Victim{Task: old, ReleaseAt: lifecycle.GetReservationEnd(revision), IsFenced: old.Spec.ForbidSuspension || revision.Eviction.GetTakesFootprint()}
+			if ledger.HasScheduledEviction(revision) {
+				victim.ReleaseAt = profile[0].Start
+			}
+			victims = append(victims, victim)
+		}
+	}
+	owner := p.getTenant(task.Tenant)
+	if !cell.HasLeases() && owner.leasedPower == 0 {
+		return victims
+	}
+	placed := lifecycle.CopyTask(task)
+	switch segments := lifecycle.ToSegments(profile); {
+	case !ledger.IsStarted(task):
+		placed.Cell, placed.Reservation, placed.StorageCells, placed.Eviction = cell.Name, segments, []string{cell.Name}, nil
+	case task.Cell == cell.Name:
+		lifecycle.ReplaceProfile(now, placed, profile)
+	default:
+		placed.Move = &ledgerpb.Move{Target: cell.Name, Reservation: segments}
+	}
+	transaction := &ledgerpb.Transaction{Time: now, Tasks: append(slices.Clip(displaced), placed)}
+	for lessee, expiresAt := range p.listQuotaExpiries(transaction, owner) {
+		if lessee.Spec.ForbidSuspension || ledger.SavesOnStopSignal(lessee) {
+			victims = append(victims, preemption.Victim{Task: lessee, ReleaseAt: expiresAt, IsFenced: lessee.Spec.ForbidSuspension})
+		}
+	}
+	if cell.HasLeases() {
+		victims = append(victims, preemption.ListLeaseVictims(p.state, cell, transaction)...)
+	}
+	return victims
+}
+
+// delayPlanForSaves returns plan, which has added task, or one on the same cell in which task waits for the saves of its victims.
+func (p *Planner) delayPlanForSaves(plan *cellPlan, task *ledgerpb.Task, level preemptionLevel) *cellPlan {
+	now, cell, rank := plan.now, plan.cell, plan.rank
+	var displaced []*ledgerpb.Task
+	if plan.droppedWork > 0 || cell.HasLeases() {
+		displaced = plan.listRevisions()
+	}
+	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, plan.incoming, displaced))
+	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
+		delayed := p.newCellPlan(now, cell)
+		delayed.mayAwaitSlot = true
+		isFound := delayed.planPreemption(task, start, rank, level)
+		if isFound {
+			plan = delayed
+			p.scratch.retainLastPlan()
+		}
+		return isFound
+	})
+	return plan
+}
+
+// delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
+func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
+	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, profile, nil))
+	if saveEnd == 0 {
+		return profile
+	}
+	profile = slices.Clone(profile)
+	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
+		demand.Start, demand.LatestStart = max(start, profile[0].Start), task.Spec.Deadline-lifecycle.RejectionMargin
+		delayed, isFound := p.fitProfile(now, task, cell, &demand)
+		if isFound {
+			profile = slices.Clone(delayed)
+		}
+		return isFound
+	})
+	return profile
+}
+
+// MustSaveBeforeMove reports whether a started task saves its state and waits as a pending one, instead of moving to target.
+// A move occupies its target from its beginning, so it leaves an evicted job no save time. A window does, if the task has the slack.
+func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool {
+	profile := lifecycle.AppendGrants(nil, target.Profile, now)
+	victims := slices.DeleteFunc(p.listVictims(now, task, target.Cell, profile, displaced), func(victim preemption.Victim) bool { return !victim.IsFenced || victim.ReleaseAt > now })
+	if preemption.FindSaveEnd(p, now, victims) == 0 {
+		return false
+	}
+	delay := p.estimateSaveTime(task) + preemption.CaptureTime + lifecycle.RejectionMargin
+	for _, grant := range profile {
+		for _, step := range target.Cell.Timeline.Steps(grant.Start + delay) {
+			if step.Start < grant.End+delay && !grant.Load.FitsIn(step.Limit) {
+				return false
+			}
+		}
+	}
+	return getEnd(profile)+delay < task.Spec.Deadline
+}
+
+// followEviction handles a started task that no cell can cover. At Eviction.SignalAt, a move without a
+// target saves its state, so that it can continue on any cell. It reports whether that move has begun.
+func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
+	retry := max(cmp.Or(task.Eviction.GetSignalAt(), Never), p.migrations.GetRetryTime(task.Id))
+	if retry <= now {
+		if preemption.CanSave(now, task) && p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Eviction.Reason) {
+			return true
+		}
+		retry = now + minRetryDelay
+	}
+	if end := lifecycle.GetReservationEnd(task); end > now && (task.Spec.Exec != nil || task.Eviction != nil) {
+		retry = min(retry, end)
+	}
+	if w := p.backlog.waiters[task.Id]; retry < w.retry.getKey() {
+		p.setRetry(w, retry)
+	}
+	return false
+}
+
+// continueUntilEviction gives task, a new record of a started task that cannot finish before its scheduled eviction,
+// one uninterrupted run that ends by that eviction. It does so, and returns true, only if that extends the reservation.
+func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
+	releaseAt, cell := preemption.GetReleaseTime(task), p.fleet.cells.Get(task.Cell)
+	if releaseAt >= task.Spec.Deadline || lifecycle.IsImmediate(max(now, lifecycle.GetReservationEnd(task)), releaseAt) || task.Move != nil {
+		return false
+	}
+	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
+		return false
+	}
+	demand := p.newCellDemand(now, task, cell)
+	demand.End, demand.Work = task.Spec.Deadline, min(demand.Work, computeWork(task.Spec, releaseAt-now))
+	profile, found := p.fitProfile(now, task, cell, &demand)
+	if !found || profile[0].Start >= releaseAt || profile[0].Start > now && ledger.FindSegment(task.Reservation, now) != nil {
+		return false
+	}
+	// The stop signal precedes the end of the reservation, so that must be its first suspension.
+	runEnd := profile[0].Start
+	for _, grant := range profile {
+		if grant.Start == runEnd {
+			runEnd = grant.End
+		}
+	}
+	if runEnd <= lifecycle.GetReservationEnd(task) {
+		return false
+	}
+	lifecycle.ReplaceProfile(now, task, preemption.TruncateProfile(profile, min(runEnd, releaseAt)))
+	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
+	return true
+}
+
+// releaseVictims commits the evictions that are due at the start of the task's advance reservation, if the task can then start.
+func (p *Planner) releaseVictims(now int64, task *ledgerpb.Task) {
+	transaction := p.committer.NewTransaction(now)
+	for old := range p.listDueVictims(now, task) {
+		victim := lifecycle.CopyTask(old)
+		preemption.Evict(now, victim, preemption.GetClaim(old))
+		victim.Phase = ledger.ComputePhase(victim)
+		transaction.Tasks = append(transaction.Tasks, victim)
+	}
+	if len(transaction.Tasks) == 0 {
+		return
+	}
+	isBlocked := false
+	if change, err := p.state.Apply(transaction); err == nil {
+		_, isBlocked = p.checkDueWindow(now, task)
+		p.state.Revert(change)
+	}
+	if !isBlocked {
+		_ = p.committer.Commit(transaction)
+	}
+}
+
+// listDueVictims yields the instances whose footprint is released by the start of the task's advance reservation.
+func (p *Planner) listDueVictims(now int64, task *ledgerpb.Task) iter.Seq[*ledgerpb.Task] {
+	return func(yield func(*ledgerpb.Task) bool) {
+		for index, name := range slices.Concat([]string{task.Cell}, task.StorageCells) {
+			cell := p.state.Cell(name)
+			if cell == nil || !cell.HasRevocableInstances() || index > 0 && name == task.Cell {
+				continue
+			}
+			for old := range cell.StartedTasks {
+				isDue := old.Cell == name && preemption.GetReleaseTime(old) <= max(now, task.Reservation[0].Start)
+				if isDue && (old.Eviction.BeneficiaryId == task.Id || !p.computeFootprint(task, p.fleet.cells.Get(name)).FitsIn(cell.GetVacancy())) && !yield(old) {
+					return
+				}
+			}
+		}
+	}
+}
