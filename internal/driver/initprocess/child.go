@@ -15,14 +15,11 @@ const stackWordCount = 512
 
 // sharedState is the memory through which the caller directs both processes.
 type sharedState struct {
-	initCalls, commandCalls []call
+	initCalls, commandCalls, reaperCalls []call
 	// cloneNumber and cloneArguments are the system call that creates the command's process.
 	cloneNumber    uintptr
 	cloneArguments [2]uintptr
 	cloneRequest   cloneRequest
-	reportsOrphans bool
-	// These are the CPU time and the largest resident set of the processes that process 1 has reaped.
-	reapedNanoseconds, maxResidentBytes int64
 	// failure is the call for which a process has exited, if any.
 	failure                 report
 	initStack, commandStack [stackWordCount]uint64
@@ -33,13 +30,11 @@ type cloneRequest struct {
 	flags, _, _, _, exitSignal, stack, stackSize, _, _, _, cgroup uint64
 }
 
-// report is a message to the caller: the result of a step, or an exit.
+// report is a message to the caller: the result of a step.
 type report struct {
 	errno syscall.Errno
 	// callIndex is that of the call that has failed with errno, or cloneIndex.
 	callIndex int
-	processID uintptr
-	status    unix.WaitStatus
 }
 
 const cloneIndex = -1
@@ -84,32 +79,9 @@ func runInit(shared *sharedState) {
 		shared.failure = report{errno: syscall.Errno(-result), callIndex: cloneIndex}
 	}
 	transferReport(unix.SYS_WRITE, &shared.failure)
-	reapChildren(shared)
-	// The namespaces stay until the caller has measured what the job has left in them.
 	transferReport(unix.SYS_READ, &message)
-	exitProcess()
-}
-
-// reapChildren returns once no other process exists in the PID namespace.
-//
-//go:nosplit
-//go:norace
-func reapChildren(shared *sharedState) {
-	for {
-		var message report
-		var errno syscall.Errno
-		message.processID, _, errno = syscall.RawSyscall6(unix.SYS_WAIT4, ^uintptr(0), uintptr(unsafe.Pointer(&message.status)), unix.WALL, 0, 0, 0)
-		if errno != 0 {
-			return
-		}
-		var usage unix.Rusage
-		_, _, _ = syscall.RawSyscall6(unix.SYS_GETRUSAGE, ^uintptr(^unix.RUSAGE_CHILDREN), uintptr(unsafe.Pointer(&usage)), 0, 0, 0, 0)
-		shared.reapedNanoseconds = (usage.Utime.Sec+usage.Stime.Sec)*1e9 + (usage.Utime.Usec+usage.Stime.Usec)*1e3
-		shared.maxResidentBytes = usage.Maxrss << 10
-		if shared.reportsOrphans || message.processID == CommandID {
-			transferReport(unix.SYS_WRITE, &message)
-		}
-	}
+	runCalls(shared.reaperCalls)
+	runReaper() // The host forbids executable files in memory.
 }
 
 //go:nosplit

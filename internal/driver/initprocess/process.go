@@ -1,8 +1,8 @@
 // Package initprocess runs process 1 of a new PID namespace, which starts one command and reaps its orphans.
 //
-// The process executes no program. It shares its caller's memory, so it starts in microseconds and takes no memory of
-// its own, where a Go program takes milliseconds and megabytes. The command must therefore be unable to inspect it:
-// it gets a user namespace of its own, from which the kernel allows no access to a process of the parent namespace.
+// The process shares its caller's memory until the command runs, and then executes a program of 30 instructions. So it
+// takes microseconds and kilobytes, where a Go program takes milliseconds and megabytes. The command gets
+// a user namespace of its own, from which the kernel allows no access to a process of the parent namespace.
 package initprocess
 
 import (
@@ -25,8 +25,9 @@ const (
 	CommandID = 2
 	// socketDescriptor is the connection of both processes to the caller.
 	socketDescriptor = 3
+	reaperDescriptor = 4
 	// FirstExtraDescriptor is the number of Config.ExtraFiles[0] in both processes.
-	FirstExtraDescriptor = 4
+	FirstExtraDescriptor = 5
 )
 
 // unreleased holds each Process until its Release, since the garbage collector does not see that another process uses it.
@@ -39,22 +40,26 @@ type Config struct {
 	ExtraFiles    []*os.File
 	// AddSetup adds the calls that process 1 makes at its start.
 	AddSetup func(*Script)
-	// ReportsOrphans makes ReadExit return the exits of all children of process 1, and not only that of the command.
-	ReportsOrphans bool
 }
 
 // Process is process 1. It has the namespaces of the thread that has started it, shares that thread's root
 // and working directory, and is killed when that thread exits. The kernel then kills the rest of its namespace.
 type Process struct {
 	// ID is valid in the caller's namespace. The caller must reap it.
-	ID             int
-	socket         *os.File
-	setup, command Script
-	shared         sharedState
+	ID                     int
+	socket                 *os.File
+	setup, command, reaper Script
+	// reapedUsage is that of the last exitReport.
+	reapedUsage atomic.Pointer[unix.Rusage]
+	shared      sharedState
 }
 
 // Start creates process 1. The calling goroutine must be locked to its thread. AwaitSetup must follow.
 func Start(config Config) (*Process, error) {
+	reaper, err := openReaper()
+	if err != nil {
+		return nil, err
+	}
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, os.NewSyscallError("socketpair", err)
@@ -68,9 +73,11 @@ func Start(config Config) (*Process, error) {
 		descriptors = append(descriptors, int(file.Fd()))
 	}
 	p.setup.AddCall("prctl", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, int(unix.SIGKILL))
-	addRenumbering(&p.setup, slices.Insert(descriptors, socketDescriptor, sockets[1]))
+	addRenumbering(&p.setup, slices.Insert(descriptors, socketDescriptor, sockets[1], int(reaper.Fd())))
 	config.AddSetup(&p.setup)
-	p.shared.initCalls, p.shared.reportsOrphans = p.setup.calls, config.ReportsOrphans
+	p.reaper.AddCall("fcntl", unix.SYS_FCNTL, socketDescriptor, unix.F_SETFD, 0)
+	p.reaper.AddCall("execveat", unix.SYS_EXECVEAT, reaperDescriptor, "", []string{reaperName}, []string{}, unix.AT_EMPTY_PATH)
+	p.shared.initCalls, p.shared.reaperCalls = p.setup.calls, p.reaper.calls
 	RunWithoutSignals(func() {
 		const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_NEWPID | uintptr(unix.SIGCHLD)
 		p.ID = cloneInit(unix.SYS_CLONE, flags, getStackTop(&p.shared.initStack), &p.shared)
@@ -109,13 +116,13 @@ func getStackTop(stack *[stackWordCount]uint64) uintptr {
 	return uintptr(unsafe.Pointer(&stack[stackWordCount-frameWordCount])) &^ (alignment - 1)
 }
 
-func (p *Process) readReport() (message report, err error) {
-	_, err = p.socket.Read(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
+func readMessage[Message any](socket *os.File) (message Message, err error) {
+	_, err = socket.Read(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
 	return message, err
 }
 
 func (p *Process) awaitStep(script *Script) error {
-	if _, err := p.readReport(); err != nil {
+	if _, err := readMessage[report](p.socket); err != nil {
 		return cmp.Or(script.describeFailure(p.shared.failure), fmt.Errorf("%w: %w", ErrEnded, err))
 	}
 	return script.describeFailure(p.shared.failure)
@@ -165,16 +172,23 @@ func (p *Process) ExecCommand(preparation Script, path string, arguments, enviro
 	return p.runCommandStep()
 }
 
-// ReadExit waits for the next exit after ExecCommand. processID is valid in the new namespace. It fails once process 1 has ended.
+// BeginReaping follows ExecCommand. Process 1 then closes the descriptors that the command's preparation has opened.
+func (p *Process) BeginReaping() { _, _ = p.socket.Write([]byte{0}) } // If this fails, so does ReadExit.
+
+// ReadExit waits for the exit of the command or an orphan. processID is valid in the new namespace. It fails once process 1 has ended.
 func (p *Process) ReadExit() (processID int, status unix.WaitStatus, err error) {
-	message, err := p.readReport()
-	return int(message.processID), message.status, err
+	message, err := readMessage[exitReport](p.socket)
+	if err == nil {
+		p.reapedUsage.Store(&message.usage)
+	}
+	return message.processID, message.status, err
 }
 
-// GetReapedUsage returns the total CPU time, and the largest resident set, of the processes that process 1 has reaped and of
+// GetReapedUsage returns the total CPU time, and the largest resident set, of the processes that ReadExit has returned and of
 // those that they had reaped. The command's resident set is at least that of the caller at the time of ExecCommand.
 func (p *Process) GetReapedUsage() (cpuTime time.Duration, maxResidentBytes int64) {
-	return time.Duration(atomic.LoadInt64(&p.shared.reapedNanoseconds)), atomic.LoadInt64(&p.shared.maxResidentBytes)
+	usage := cmp.Or(p.reapedUsage.Load(), &unix.Rusage{})
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Maxrss << 10
 }
 
 // Release frees the memory of a process that has been reaped.

@@ -211,7 +211,7 @@ func (j *job) reportUsage() time.Duration {
 	j.isReportDue = usage.CPUTime != previousTime
 	j.sendEvent(event{Usage: usage, IsIdle: !j.isReportDue})
 	if !isRequested && j.engine == nil {
-		j.freezer.sampler.sampleThreads(j.tree, !j.isReportDue)
+		j.freezer.sampler.sampleThreads(j.tree, j.supervisor.countJobs(), !j.isReportDue)
 	}
 	return usageInterval
 }
@@ -322,10 +322,13 @@ func (j *job) startCommand() *Exit {
 
 func (j *job) receiveExits() {
 	defer j.cancel()
-	for {
+	for j.init.BeginReaping(); ; {
 		innerID, status, err := j.init.ReadExit()
 		if err != nil {
 			return
+		}
+		if j.engine == nil && innerID != initprocess.CommandID {
+			continue
 		}
 		select {
 		case j.exits <- childExit{innerID, status}:

@@ -108,7 +108,7 @@ func (n *namespaces) enterNamespaces(config setup, group *cgroup.Group, standard
 		return err
 	}
 	// The kernel mounts a new /proc only while another is visible.
-	if err := n.startInit(group, standardFiles, config.Engine != nil); err != nil {
+	if err := n.startInit(group, standardFiles); err != nil {
 		return err
 	}
 	if err := enterRoot(); err != nil {
@@ -122,8 +122,8 @@ func (n *namespaces) enterNamespaces(config setup, group *cgroup.Group, standard
 	return errors.Join(os.NewSyscallError("sethostname", unix.Sethostname([]byte("umbra"))), os.Chdir(WorkingDirectory))
 }
 
-func (n *namespaces) startInit(group *cgroup.Group, standardFiles [3]*os.File, hasEngine bool) (err error) {
-	config := initprocess.Config{StandardFiles: standardFiles, ReportsOrphans: hasEngine, AddSetup: func(script *initprocess.Script) {
+func (n *namespaces) startInit(group *cgroup.Group, standardFiles [3]*os.File) (err error) {
+	config := initprocess.Config{StandardFiles: standardFiles, AddSetup: func(script *initprocess.Script) {
 		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
 		script.AddCall("mount /proc", unix.SYS_MOUNT, "proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV, "hidepid=ptraceable")
 	}}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// sampleIntervalPerThread bounds the share of a core that sampling very many threads takes.
+// sampleIntervalPerThread bounds the share of a core that sampling the threads of all jobs takes.
 const sampleIntervalPerThread = 10 * time.Millisecond
 
 // threadSleep is one sleep of a thread, which the thread's count of voluntary context switches identifies.
@@ -21,10 +21,11 @@ type sleepSampler struct {
 }
 
 // sampleThreads may skip a sample unless isLast is set, which it is when the job has become idle.
-func (s *sleepSampler) sampleThreads(tree *processTree, isLast bool) {
+func (s *sleepSampler) sampleThreads(tree *processTree, jobCount int, isLast bool) {
 	if isLast || readMonotonicClock() >= s.nextSampleAt {
 		threadIDs, _ := tree.listThreads()
 		s.addSample(threadIDs)
+		s.nextSampleAt = readMonotonicClock() + time.Duration(jobCount*len(threadIDs))*sampleIntervalPerThread
 	}
 }
 
@@ -38,7 +39,7 @@ func (s *sleepSampler) addSample(threadIDs []int) {
 			sleeps[threadID] = threadSleep{switchCount, readMonotonicClock()}
 		}
 	}
-	s.sleeps, s.nextSampleAt = sleeps, readMonotonicClock()+time.Duration(len(threadIDs))*sampleIntervalPerThread
+	s.sleeps = sleeps
 }
 
 // findCallStart returns a time at which the call of a thread that stopped at stoppedAt had begun.

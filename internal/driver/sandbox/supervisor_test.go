@@ -100,3 +100,15 @@ func TestOlderLeaseDoesNotReplaceANewerOne(t *testing.T) {
 		t.Error("the lease is valid, expected the expiry that was read last")
 	}
 }
+
+func TestProcess1LeavesTheMemoryOfTheSupervisorAndReapsOrphans(t *testing.T) {
+	t.Parallel()
+	var own connection
+	p := startUntilReady(t, `
+orphan = int(subprocess.check_output("/bin/true & echo $!", shell=True))
+while os.path.exists(f"/proc/{orphan}"): time.sleep(0.001)
+print("ready"); time.sleep(600)`, useConnection(&own))
+	if p.HasFailed() || sharesAddressSpace(p.initID, own.supervisor.Pid) {
+		t.Errorf("output = %q, expected a running job whose process 1 has memory of its own", p.readOutput())
+	}
+}

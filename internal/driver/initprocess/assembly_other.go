@@ -7,3 +7,7 @@ import "syscall"
 func cloneInit(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
 
 func cloneCommand(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
+
+func runReaper() {}
+
+func getReaperCode() *[reaperCodeBytes]byte { return new([reaperCodeBytes]byte) }
