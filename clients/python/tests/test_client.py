@@ -154,9 +154,10 @@ class ClientTest(unittest.TestCase):
         ) -> Iterator[io.BytesIO]:
             with post(server, method, headers, body, timeout) as response:
                 message = json.load(response)
-            sent_ids.append([request["requestId"] for request in json.loads(body)["requests"]])
-            if len(sent_ids) == 1:
-                message["results"][-1] = {"errorCode": 8, "errorMessage": "overloaded"}
+            if "GetTask" not in method:  # That call follows if a task already has a second decision.
+                sent_ids.append([request["requestId"] for request in json.loads(body)["requests"]])
+                if len(sent_ids) == 1:
+                    message["results"][-1] = {"errorCode": 8, "errorMessage": "overloaded"}
             yield io.BytesIO(json.dumps(message).encode())
 
         with mock.patch.object(Server, "post", refuse_last_request):
