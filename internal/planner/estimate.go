@@ -210,6 +210,9 @@ func (t *tenant) findStart(query *planQuery, limit int64) int64 {
 // estimateStart returns when the task, which cannot get a reservation now, is expected to start, if that is by latest.
 func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *tenant) estimate {
 	p.committer.AddCost(1)
+	if !p.fleet.mayOfferPower(now, max(now, latest), task.Spec) {
+		return Never
+	}
 	w := p.backlog.waiters[task.Id]
 	query := planQuery{now: now, latest: max(now, min(latest, now+maxPlanHorizon)), rank: computeUrgencyRank(task), request: computeRequest(task), spec: task.Spec, waiter: w}
 	query.shortWait = p.fleet.getShortWait()
