@@ -163,6 +163,9 @@ func describeCheckpoint(task *umbrav1.Task, now time.Time) string {
 		}
 		return "none yet; the job starts again if its cell is lost"
 	}
+	if client.IsFinished(task.State) && checkpoint.StateDigest == "" && len(checkpoint.Holders) > 0 {
+		return "none; the logs and outputs are verified on " + strings.Join(checkpoint.Holders, ", ")
+	}
 	description := fmt.Sprintf("%d, committed %s", checkpoint.Sequence, formatDistance(checkpoint.CommittedAt, now))
 	if len(checkpoint.Holders) > 0 {
 		description += fmt.Sprintf(", %s, verified on %s", units.FormatBytes(checkpoint.SizeBytes), strings.Join(checkpoint.Holders, ", "))
