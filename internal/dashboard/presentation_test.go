@@ -1,12 +1,14 @@
 package dashboard_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +22,7 @@ import (
 var stubTime = time.Date(2100, time.January, 1, 12, 0, 0, 0, time.UTC)
 
 const (
-	quotaDecision = `{"outcome": "OUTCOME_DEFERRED", "window": {"start": "2100-01-01T11:58:00Z"},
+	quotaDecision = `{"outcome": "OUTCOME_DEFERRED", "decidedAt": "2100-01-01T11:50:00Z", "window": {"start": "2100-01-01T11:58:00Z"},
 		"reason": {"code": "REASON_CODE_QUOTA_EXCEEDED", "resource": "RESOURCE_POWER", "requested": 400, "available": 100}}`
 	runningTask = `{"tenant": "example", "requestId": "job", "state": "TASK_STATE_RUNNING", "startedAt": "2100-01-01T12:00:00Z", "exitCode": 130,
 		"spec": {"powerWatts": 400, "exec": {"command": ["true"]}}, "verdict": {"approver": "first", "decidedAt": "2100-01-01T11:10:00Z"},
@@ -38,45 +40,76 @@ var stubResponses = map[string]string{
 	"fleet.json": `{"columns": ["name", "platform", "state", "powerLimitWatts", "ratedPowerWatts"], "rows": [["p0-c0", "p0", 1, 1300, 2000]]}`,
 }
 
-// stubServer serves the page and stubResponses. It never answers a request for logs.
-type stubServer struct{ isTokenRevoked atomic.Bool }
+// stubServer serves the page and stubResponses. It never answers another call.
+type stubServer struct {
+	// failureStatus, if nonzero, is the HTTP status of every call.
+	failureStatus atomic.Int32
+	// overrides replaces stubResponses. A value is a response, or an HTTP status.
+	overrides sync.Map
+}
 
 func (s *stubServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Date", stubTime.Format(http.TimeFormat))
-	switch response, isCall := stubResponses[path.Base(request.URL.Path)]; {
-	case request.URL.Path == "/v1/logs":
-		<-request.Context().Done()
-	case !isCall:
+	name := path.Base(request.URL.Path)
+	override, _ := s.overrides.Load(name)
+	response, _ := override.(string)
+	httpStatus, _ := override.(int)
+	response, httpStatus = cmp.Or(response, stubResponses[name]), cmp.Or(int(s.failureStatus.Load()), httpStatus)
+	switch {
+	case strings.HasPrefix(request.URL.Path, dashboard.Prefix) && response == "":
 		dashboard.NewPageHandler().ServeHTTP(writer, request)
-	case s.isTokenRevoked.Load():
-		http.Error(writer, "the token is revoked", http.StatusUnauthorized)
+	case httpStatus != 0:
+		http.Error(writer, http.StatusText(httpStatus), httpStatus)
+	case response == "":
+		_, _ = io.Copy(io.Discard, request.Body) // Only then does the context end with the connection.
+		<-request.Context().Done()
 	default:
 		_, _ = io.WriteString(writer, response) // An error means that the browser has left.
 	}
 }
 
-func TestPagePresentsResponsesTruly(t *testing.T) {
-	var stub stubServer
-	server := httptest.NewServer(&stub)
+// stubbedPage is the page of a stubServer, signed in as an operator.
+type stubbedPage struct {
+	*browser
+	stubServer
+}
+
+func openStubbedPage(t *testing.T) *stubbedPage {
+	page := &stubbedPage{}
+	server := httptest.NewServer(&page.stubServer)
 	t.Cleanup(server.Close)
-	page := startBrowser(t)
-	openRoute := func(route, selector, loadedText string) string {
-		evaluate[string](page, fmt.Sprintf("location.hash = %q", route))
-		page.waitForText(selector, loadedText)
-		return evaluate[string](page, fmt.Sprintf("document.querySelector(%q).innerText", selector))
-	}
-	expectPresence := func(text string, isExpected map[string]bool) {
-		t.Helper()
-		for part, expected := range isExpected {
-			if strings.Contains(text, part) != expected {
-				t.Errorf("presence of %q = %t in %q", part, !expected, text)
-			}
+	page.browser = startBrowser(t)
+	page.perform(chromedp.Navigate(server.URL + dashboard.Prefix + "#view=moves"))
+	page.submitField("#token", "token")
+	return page
+}
+
+// openRoute returns the text of selector once that includes loadedText.
+func (p *stubbedPage) openRoute(route, selector, loadedText string) string {
+	p.t.Helper()
+	evaluate[string](p.browser, fmt.Sprintf("location.hash = %q", route))
+	p.waitForText(selector, loadedText)
+	return evaluate[string](p.browser, fmt.Sprintf("document.querySelector(%q).innerText", selector))
+}
+
+func (p *stubbedPage) expectPresence(text string, isExpected map[string]bool) {
+	p.t.Helper()
+	for part, expected := range isExpected {
+		if strings.Contains(text, part) != expected {
+			p.t.Errorf("presence of %q = %t in %q", part, !expected, text)
 		}
 	}
-	page.perform(chromedp.Navigate(server.URL + dashboard.Prefix + "#view=backlog"))
-	page.submitField("#token", "token")
+}
 
-	expectPresence(openRoute("view=backlog", "#lists", "waiting"), map[string]bool{"quota": true, "out of date": true, " ago": false})
+func TestPagePresentsResponsesTruly(t *testing.T) {
+	t.Parallel()
+	page := openStubbedPage(t)
+	openRoute, expectPresence := page.openRoute, page.expectPresence
+
+	expectPresence(openRoute("view=backlog", "#lists", "Deferred backlog"), map[string]bool{"its cell does not answer": true, "quota": false})
+	page.overrides.Store("ExplainTask", http.StatusTooManyRequests)
+	expectPresence(openRoute("view=backlog", "#lists", "10 min ago: quota"), map[string]bool{"out of date": true, "2 min ago": false})
+	page.overrides.Clear()
 	expectPresence(openRoute("view=cells&page=500", "#lists", "need attention"), map[string]bool{"p0-c0": true, "Every cell is ready": false})
 	details := openRoute("view=backlog&tenant=example&task=job", "#details", "version 3")
 	expectPresence(details, map[string]bool{
@@ -92,7 +125,41 @@ func TestPagePresentsResponsesTruly(t *testing.T) {
 	openRoute("view=approvals", "#lists", "Approval queue")
 	page.clickText("#lists button", "Approve")
 	page.waitForText("#question", "waiting")
-	stub.isTokenRevoked.Store(true)
-	page.waitForText("#sign-in-error", "revoked")
-	expectPresence(evaluate[string](page, "document.body.textContent"), map[string]bool{"waiting": false})
+	page.failureStatus.Store(http.StatusUnauthorized)
+	page.waitForText("#sign-in-error", "Unauthorized")
+	expectPresence(evaluate[string](page.browser, "document.body.textContent"), map[string]bool{"waiting": false})
+}
+
+func TestPageTellsAnOutageFromABadAddress(t *testing.T) {
+	t.Parallel()
+	page := openStubbedPage(t)
+	page.overrides.Store("ListTasks", http.StatusBadRequest)
+	page.openRoute("view=tasks&page=x", "#lists", "is invalid")
+	page.waitUntil("document.getElementById('banner').hidden")
+	page.overrides.Clear()
+	page.openRoute("view=backlog&tenant=example&task=job", "#details", "version 3")
+
+	page.failureStatus.Store(http.StatusServiceUnavailable)
+
+	page.waitForText("#banner", "Service Unavailable")
+	page.waitForText("#banner", "the last update was at 12:00:")
+	page.expectPresence(evaluate[string](page.browser, "document.getElementById('details').innerText"), map[string]bool{"version 3": true})
+}
+
+func TestPageShowsWholeIDsTheEndOfALogAndAnActionInProgress(t *testing.T) {
+	t.Parallel()
+	const requestID = "mosaic-of-the-northern-hemisphere-tile-0017-with-the-calibration-of-2099-12-31"
+	page := openStubbedPage(t)
+	page.overrides.Store("ListTasks", strings.Replace(stubResponses["ListTasks"], "waiting", requestID, 1))
+	page.overrides.Store("logs", strings.Repeat("line\n", 100)+"last line")
+
+	page.openRoute("view=approvals&tenant=example&task=job", "#details", "last line")
+
+	page.waitForText("#lists", requestID)
+	page.waitUntil("((cell) => cell && cell.scrollWidth <= cell.clientWidth)(document.querySelector('#lists td'))")
+	page.waitUntil(`((log, text) => (text.selectNodeContents(log), text.getBoundingClientRect().bottom <= log.getBoundingClientRect().bottom))(document.querySelector("pre"), new Range())`)
+	page.clickText("#lists button", "Approve")
+	page.clickText("dialog button", "Approve")
+	page.waitForText("#progress", "In progress: Approve "+requestID)
+	page.saveScreenshot("progress")
 }

@@ -119,6 +119,7 @@ const (
 	TaskRequestIDField      protowire.Number = 3
 	TaskSpecField           protowire.Number = 4
 	TaskStatusField         protowire.Number = 6
+	TaskMoveField           protowire.Number = 16
 	SpecInputsField         protowire.Number = 13
 	SpecExecField           protowire.Number = 19
 	SpecPipelineField       protowire.Number = 80

@@ -164,6 +164,7 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	if err != nil {
 		return nil, err
 	}
+	convert.NarrowListFilter(filter, request.Filter, s.readLedgerTime().UnixMilli())
 	response := &umbrav1.ListTasksResponse{}
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
 	var conversionErr error

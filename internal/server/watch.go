@@ -16,6 +16,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -210,7 +211,7 @@ func (w *watcher) convertCommits(shard uint32, transactions []*ledgerpb.Transact
 			if err != nil {
 				return nil, err
 			}
-			if convert.MatchesStates(w.request.Filter, converted) {
+			if convert.MatchesStates(w.request.Filter, converted) && (!w.request.Filter.GetSlowed() || ledger.IsSlowed(task, transaction.Time)) {
 				commit.Tasks = append(commit.Tasks, converted)
 			}
 		}

@@ -20,7 +20,7 @@ func TestFieldNumbersMatchDescriptors(t *testing.T) {
 		&ledgerpb.Pipeline{}:    {"group": ledger.PipelineGroupField},
 		&ledgerpb.Task{}: {
 			"id": ledger.TaskIDField, "tenant": ledger.TaskTenantField, "request_id": ledger.TaskRequestIDField,
-			"spec": ledger.TaskSpecField, "status": ledger.TaskStatusField,
+			"spec": ledger.TaskSpecField, "status": ledger.TaskStatusField, "move": ledger.TaskMoveField,
 		},
 	} {
 		for name, actual := range numbers {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -50,7 +51,7 @@ func MatchRecord(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	// A filter costs nothing on other tenants' tasks.
 	return task != nil && (filter.Tenant == "" || filter.Tenant == task.Tenant) && task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) && strings.Contains(task.RequestId, filter.RequestIdSubstring) &&
-		(filter.Cell == "" || filter.Cell == task.Cell) &&
+		(filter.Cell == "" || filter.Cell == task.Cell) && (!filter.HasMove || task.Move != nil) && (filter.SlowedAt == 0 || ledger.IsSlowed(task, filter.SlowedAt)) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
 		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&
 		(len(filter.RequestIds) == 0 || slices.Contains(filter.RequestIds, task.RequestId))

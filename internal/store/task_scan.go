@@ -24,6 +24,7 @@ type rowPrefilter struct {
 	// specFields are all in the spec of a selected row, which may omit that.
 	specFields [][]byte
 	hasInputs  bool
+	hasMove    bool
 }
 
 func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
@@ -39,7 +40,7 @@ func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
 		requestIDs = append(requestIDs, []byte(requestID))
 	}
 	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}, {[]byte(filter.RequestIdSubstring)}}
-	prefilter := rowPrefilter{statuses: filter.Statuses, hasInputs: filter.HasInputs}
+	prefilter := rowPrefilter{statuses: filter.Statuses, hasInputs: filter.HasInputs, hasMove: filter.HasMove}
 	prefilter.groups = slices.DeleteFunc(groups, func(group [][]byte) bool { return len(group) == 0 })
 	if filter.Group != "" {
 		prefilter.specFields = append(prefilter.specFields, []byte(filter.Group))
@@ -65,7 +66,7 @@ func (p rowPrefilter) mayMatchSpec(row []byte) bool {
 }
 
 func (p rowPrefilter) mayMatch(row []byte) bool {
-	if !p.mayMatchSpec(row) {
+	if !p.mayMatchSpec(row) || p.hasMove && (&ledger.FieldScanner{Data: row, Number: ledger.TaskMoveField}).ScanNext() == nil {
 		return false
 	}
 	for _, group := range p.groups {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -104,6 +105,21 @@ func TestTenantListEqualsTheSortedListOfAllTenants(t *testing.T) {
 		for _, pageSize := range []int{1, 7, len(expected), 1000} {
 			if actual := listIDs(filter, Page{Size: pageSize}); len(expected) == 0 || !slices.Equal(actual, expected) {
 				t.Errorf("filter %v, page size %d: request IDs = %q, expected %q", filter, pageSize, actual, expected)
+			}
+		}
+	}
+}
+
+func TestFilterSelectsMovingOrSlowedJobs(t *testing.T) {
+	for name, task := range map[string]*ledgerpb.Task{
+		"running": {Reservation: []*ledgerpb.Segment{{End: 100, Power: 10}}},
+		"slowed":  {Reservation: []*ledgerpb.Segment{{End: 100, Power: 5}}},
+		"moving":  {Move: &ledgerpb.Move{Attempt: 1}},
+	} {
+		task.Status, task.Spec = ledgerpb.Status_STATUS_STARTED, &ledgerpb.Spec{Power: 10}
+		for selected, filter := range map[string]*storepb.TaskFilter{"moving": {HasMove: true}, "slowed": {SlowedAt: 50}} {
+			if actual := require.Value(newRowPrefilter(filter)).mayMatch(require.Value(task.MarshalVT())) && MatchTask(filter, task); actual != (name == selected) {
+				t.Errorf("filter %v matches the %s job = %t", filter, name, actual)
 			}
 		}
 	}

@@ -1653,8 +1653,10 @@ type TaskFilter struct {
 	RequestIdPrefix    string `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
 	RequestIdSubstring string `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
 	Group              string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only the jobs that are throttled or suspended.
+	Slowed        bool `protobuf:"varint,9,opt,name=slowed,proto3" json:"slowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -1748,6 +1750,13 @@ func (x *TaskFilter) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *TaskFilter) GetSlowed() bool {
+	if x != nil {
+		return x.Slowed
+	}
+	return false
 }
 
 type ListTasksRequest struct {
@@ -2192,7 +2201,7 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\x15ListDecisionsResponse\x120\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\x9e\x03\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\xb6\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
@@ -2204,7 +2213,8 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"requestIds\x12*\n" +
 	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x120\n" +
 	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x12\x14\n" +
-	"\x05group\x18\b \x01(\tR\x05group\x1a9\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x12\x16\n" +
+	"\x06slowed\x18\t \x01(\bR\x06slowed\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +

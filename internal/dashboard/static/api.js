@@ -15,6 +15,9 @@ export class CallError extends Error {
   }
 }
 
+// The server has answered that the request itself is wrong, so it is no sign of an outage.
+export const isRefusal = (error) => [400, 403, 404].includes(error.httpStatus);
+
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);

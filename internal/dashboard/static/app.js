@@ -1,9 +1,10 @@
 // Sign-in, navigation and the refresh loop.
 
-import { callMethod, clearToken, getFleet, getToken, setToken } from "./api.js";
+import { callMethod, clearToken, getFleet, getToken, isRefusal, setToken } from "./api.js";
 import { loadCellDetails } from "./cell_details.js";
+import { getServerTime } from "./clock.js";
 import { createElement, createHeading, formatRoute, getRoute, updateChildren } from "./dom.js";
-import { createAttentionList, createAttentionPreview, createTotals, loadSlowedJobs } from "./fleet.js";
+import { createAttentionList, createAttentionPreview, createTotals } from "./fleet.js";
 import { formatClock, formatEnum } from "./format.js";
 import { FleetMap } from "./map.js";
 import { loadTaskDetails } from "./task_details.js";
@@ -15,13 +16,13 @@ const MIN_REFRESH_MS = 2000, MAX_REFRESH_MS = 4000, REFRESH_FACTOR = 3;
 const STALE_MS = 3000;
 const FLEET_VIEWS = ["fleet", "cells"];
 const VIEWER_ROLES = ["ROLE_TENANT", "ROLE_APPROVER", "ROLE_OPERATOR"];
-const VIEW_LABELS = { fleet: "Fleet", cells: "Attention", tasks: "Tasks", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
+const VIEW_LABELS = { fleet: "Fleet", cells: "Attention", tasks: "Tasks", slowed: "Slowed", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
 
 const getElement = (id) => document.getElementById(id);
 const fleetMap = new FleetMap();
 let viewer;
 let refreshTimer, staleTimer;
-let lastRefreshTime = Date.now();
+let lastRefreshTime;
 // What the list and the panel show, and the element that had the focus before the panel opened.
 let shownList, shownDetails, panelOpener;
 // Each refresh takes the next number. One that is no longer the latest discards its results.
@@ -38,6 +39,7 @@ async function signIn() {
     showSignIn(error.message);
     return;
   }
+  lastRefreshTime = getServerTime();
   getElement("sign-in").hidden = true;
   getElement("application").hidden = false;
   showRoute();
@@ -49,7 +51,8 @@ function showSignIn(message) {
   refreshNumber++;
   clearTimeout(staleTimer);
   getElement("banner").hidden = true;
-  for (const id of ["totals", "lists", "details", "question"]) updateChildren(getElement(id));
+  for (const id of ["totals", "lists", "details", "question", "progress"]) updateChildren(getElement(id));
+  shownDetails = undefined;
   getElement("confirmation").close();
   fleetMap.update([]);
   getElement("application").hidden = true;
@@ -98,7 +101,7 @@ async function refreshPage() {
   if (error?.httpStatus === 401) return showSignIn(error.message);
   getElement("banner").hidden = true;
   if (error) showStaleMark(error.message);
-  else lastRefreshTime = Date.now();
+  else lastRefreshTime = getServerTime();
   refreshTimer = setTimeout(refreshPage, Math.max(MIN_REFRESH_MS, error ? 0 : Math.min(MAX_REFRESH_MS, REFRESH_FACTOR * (performance.now() - startTime))));
 }
 
@@ -108,26 +111,30 @@ async function loadView(view, route) {
     const list = view === "cells" ? createAttentionList(await getFleet(), route) : await loadTaskList(viewer, view, route);
     return () => updateChildren(getElement("lists"), list);
   }
-  const [fleet, ...previews] = await Promise.all([getFleet(), ...["moves", "approvals", "backlog"].map((name) => loadTaskPreview(viewer, name))]);
-  const slowedJobs = await loadSlowedJobs(fleet);
+  // A search for slowed jobs reads every job if there is none.
+  const loadingFleet = getFleet();
+  const loadingSlowed = loadingFleet.then(({ cells }) => cells.some((cell) => cell.slowedJobCount > 0) && loadTaskPreview(viewer, "slowed"));
+  const [fleet, ...previews] = await Promise.all([loadingFleet, loadingSlowed, ...["moves", "approvals", "backlog"].map((name) => loadTaskPreview(viewer, name))]);
   return () => {
     updateChildren(getElement("totals"), createTotals(fleet));
-    updateChildren(getElement("lists"), createAttentionPreview(fleet), slowedJobs, previews);
+    updateChildren(getElement("lists"), createAttentionPreview(fleet), previews);
     fleetMap.update(fleet.platforms, route.cell);
   };
 }
 
 async function loadDetails(route) {
+  const subject = JSON.stringify([route.tenant, route.task, route.cell]);
   let content;
   try {
     if (route.task) content = await loadTaskDetails(viewer, route.tenant, route.task);
     else if (route.cell) content = await loadCellDetails(route.cell);
   } catch (error) {
-    if (error.httpStatus === 401) throw error;
+    // In an outage, the open panel keeps its content, and the banner states its age.
+    if (error.httpStatus === 401 || (!isRefusal(error) && subject === shownDetails)) throw error;
     content = [createHeading(route.task ?? route.cell, createCloseLink()), createElement("p", { class: "error" }, error.message)];
   }
   return () => {
-    const panel = getElement("details"), details = content && JSON.stringify([route.tenant, route.task, route.cell]);
+    const panel = getElement("details"), details = content && subject;
     panel.hidden = !content;
     updateChildren(panel, content);
     if (details !== shownDetails) moveFocus(panel);
@@ -152,14 +159,16 @@ function confirmCall({ label, question, method, request }) {
   dialog.returnValue = "";
   dialog.onclose = async () => {
     if (dialog.returnValue !== "confirmed") return;
-    try {
-      await callMethod(method, request);
-    } catch (error) {
+    const progress = getElement("progress").appendChild(createElement("p", { class: "card" }, `In progress: ${question.slice(0, question.lastIndexOf("?"))}…`));
+    const error = await callMethod(method, request).then(() => undefined, (reason) => reason);
+    // A sign-out has removed the element.
+    if (error && progress.isConnected) {
       updateChildren(getElement("question"), `${label} failed: ${error.message}`);
       getElement("confirm").hidden = true;
       dialog.returnValue = "";
       dialog.showModal();
     }
+    progress.remove();
     refreshPage();
   };
   dialog.showModal();

@@ -35,13 +35,10 @@ export function formatRoute(changes) {
   return `#${new URLSearchParams(Object.entries({ ...getRoute(), ...changes }).filter(([, value]) => value))}`;
 }
 
-// IDs tend to differ at their ends, so a long one loses its middle.
-function shortenText(text) {
-  const characters = [...text];
-  return characters.length > 32 ? `${characters.slice(0, 12).join("")}…${characters.slice(-18).join("")}` : text;
-}
+export const createLink = (changes, text) => createElement("a", { href: formatRoute(changes) }, text);
 
-export const createLink = (changes, text) => createElement("a", { href: formatRoute(changes), title: escapeDirectionMarks(text) }, shortenText(text));
+// Two IDs may differ in any character, so a long one wraps and is never shortened.
+export const createIdentifier = (content) => createElement("span", { class: "identifier" }, content);
 
 // A button that asks the question and then calls an API method. app.js handles the click.
 export function createCallButton(label, question, method, request) {

@@ -1,14 +1,11 @@
 // The first screen: which cells are short of power or heat, which jobs that affects, and what a failure would cost.
 
-import { listTasks } from "./api.js";
 import { describeConditions, describeLimit, isShort, listCellsBySeverity } from "./conditions.js";
 import { createCard, createElement, createHeading, createLink, createTable } from "./dom.js";
 import { createBadge, formatBudget, formatClock, formatCount, formatQuantity, formatWattHours } from "./format.js";
-import { createCellLink, createStateBadge, createTaskLink, describeGrant, describeResumption, isSlowed } from "./tasks.js";
+import { createCellLink } from "./tasks.js";
 
 const PREVIEW_CELL_COUNT = 12, PAGE_CELL_COUNT = 200;
-// The preview of slowed jobs reads the tasks of this many cells.
-const SAMPLED_CELL_COUNT = 4, PREVIEW_JOB_COUNT = 8, MAX_TASKS_PER_CELL = 512;
 
 const sumColumn = (cells, column) => cells.reduce((sum, cell) => sum + cell[column], 0);
 const findHighest = (items, getValue) => items.reduce((highest, item) => (getValue(item) > getValue(highest) ? item : highest), items[0]);
@@ -60,15 +57,4 @@ export function createAttentionList({ cells }, route) {
   return createCard(
     createHeading("Cells that need attention", first > 0 && createLink({ page: "" }, "First page"), end < affected.length && createLink({ page: end }, "Next page")),
     createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits. Forecast cuts are not listed."));
-}
-
-export async function loadSlowedJobs({ cells }) {
-  const sampled = cells.filter((cell) => cell.slowedJobCount > 0).sort((a, b) => b.slowedJobCount - a.slowedJobCount).slice(0, SAMPLED_CELL_COUNT);
-  const pages = await Promise.all(sampled.map((cell) => listTasks({ cell: cell.name, states: ["TASK_STATE_RUNNING", "TASK_STATE_SUSPENDED"] }, MAX_TASKS_PER_CELL)));
-  const tasks = pages.flatMap((page) => page.tasks).filter(isSlowed).slice(0, PREVIEW_JOB_COUNT);
-  const note = createElement("span", { class: "muted" }, `${tasks.length} of ${formatCount(sumColumn(cells, "slowedJobCount"))}; a cell lists all of its own`);
-  return tasks.length > 0 && createCard(createHeading("Throttled and suspended jobs", note), createTable({
-    Task: createTaskLink, Tenant: (task) => task.tenant, Cell: (task) => createCellLink(task.cell), State: createStateBadge, Granted: describeGrant,
-    Resumes: describeResumption, Reason: (task) => task.decision?.reason?.message,
-  }, tasks));
 }

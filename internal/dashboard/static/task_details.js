@@ -12,7 +12,9 @@ import {
   isStarted, LIVE_STATES, needsApproval,
 } from "./tasks.js";
 
-function describeCheckpoint({ checkpoint, startedAt }, holders) {
+function describeCheckpoint({ checkpoint, startedAt, state }, holders) {
+  // The record of a finished task may hold only its logs and outputs.
+  if (!LIVE_STATES.includes(state) && !checkpoint?.stateDigest) return startedAt && "none";
   if (!checkpoint?.committedAt) return startedAt && "none yet";
   return formatDistance(checkpoint.committedAt) + (holders ? `, ${formatBytes(checkpoint.sizeBytes)} verified on ${holders.join(", ")}` : "");
 }
@@ -108,8 +110,8 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Command: formatCommand(spec.exec?.command),
       Labels: Object.entries(spec.labels ?? {}).map((pair) => pair.join("=")).join(", "),
       Deadline: formatTime(spec.deadline),
-      Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision) : formatTime(task.startedAt),
-      Finish: !isUnreachable && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved
+      Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt),
+      Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved
         ? "Not planned: part of its work has no reservation" : formatTime(task.finishedAt ?? outlook?.window?.end)),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
       "Moving to": task.move?.targetCell,

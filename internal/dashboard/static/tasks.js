@@ -1,8 +1,8 @@
 // The lists of tasks.
 
-import { listTasks } from "./api.js";
+import { callMethod, isRefusal, listTasks } from "./api.js";
 import { getServerTime } from "./clock.js";
-import { createCallButton, createCard, createHeading, createLink, createTable } from "./dom.js";
+import { createCallButton, createCard, createElement, createHeading, createIdentifier, createLink, createTable } from "./dom.js";
 import { createBadge, formatBytes, formatDistance, formatEnum, formatSeconds, formatShortfall, formatWatts } from "./format.js";
 
 const addStatePrefix = (name) => `TASK_STATE_${name}`;
@@ -10,16 +10,19 @@ export const LIVE_STATES = ["PENDING", "RUNNING", "SUSPENDED", "MOVING"].map(add
 export const TASK_STATES = [...LIVE_STATES, ...["SUCCEEDED", "FAILED", "CANCELLED", "REJECTED"].map(addStatePrefix)];
 const PAGE_SIZE = 50, PREVIEW_SIZE = 5, MAX_ESTIMATE_AGE_MS = 3000;
 
-export const createTaskLink = (task) => createLink({ tenant: task.tenant, task: task.requestId, cell: "" }, task.requestId);
+export const createTaskLink = (task) => createIdentifier(createLink({ tenant: task.tenant, task: task.requestId, cell: "" }, task.requestId));
 export const createCellLink = (name) => name && createLink({ cell: name, task: "", tenant: "" }, name);
 export const createCloseLink = () => createLink({ cell: "", task: "", tenant: "" }, "Close");
 
 export const describeRequest = ({ spec = {} }) => `${formatWatts(spec.powerWatts)} for ${formatSeconds(spec.duration)}`;
 
-export function describeWindow({ window }) {
+export function describeWindow({ window }, { spec }) {
   if (!window?.start) return "unknown";
+  if (window.unlikely) return "unlikely to run";
   if (!window.reserved && Date.parse(window.start) < getServerTime() - MAX_ESTIMATE_AGE_MS) return "the estimate is out of date";
-  return `${formatDistance(window.start)}, ${window.reserved ? "reserved" : window.unlikely ? "unlikely to run" : "estimated"}`;
+  // Without an estimate, the window is the last one that meets the deadline.
+  if (!window.reserved && Date.parse(window.end) === Date.parse(spec?.deadline)) return `not planned; ${formatDistance(window.start)} at the latest`;
+  return `${formatDistance(window.start)}, ${window.reserved ? "reserved" : "estimated"}`;
 }
 
 // A bare shortfall reads as the fleet's, so any other cause is named too.
@@ -60,10 +63,21 @@ export function createApprovalButtons(task) {
   ]);
 }
 
+// A waiting task gets a new decision only when its plan changes, so the reason and the start of its last one may be old.
+async function addOutlook(task) {
+  const { outlook } = await callMethod("TaskService/ExplainTask", { tenant: task.tenant, requestId: task.requestId }).catch(() => ({}));
+  return { ...task, outlook };
+}
+
+// Applies describe to the task's present outlook, or else to its last decision, whose age it then states.
+function describeOutlook(task, describe) {
+  return task.outlook ? describe(task.outlook, task) : `${formatDistance(task.decision.decidedAt)}: ${describe(task.decision, task)}`;
+}
+
 // The viewer's role decides which links and buttons exist. The server decides what they may do.
 function defineLists(viewer) {
   const createCell = (name) => (viewer.isOperator ? createCellLink(name) : name);
-  const identity = { Task: createTaskLink, ...(!viewer.tenant && { Tenant: (task) => task.tenant }) };
+  const identity = { Task: createTaskLink, ...(!viewer.tenant && { Tenant: (task) => createIdentifier(task.tenant) }) };
   const request = { Request: describeRequest, Priority: (task) => formatEnum(task.spec?.priority ?? "standard"), Deadline: (task) => formatDistance(task.spec?.deadline) };
   const checkpoint = { "Last checkpoint": (task) => formatDistance(task.checkpoint?.committedAt) || "none" };
   return {
@@ -73,7 +87,15 @@ function defineLists(viewer) {
     },
     backlog: {
       title: "Deferred backlog", emptyText: "No task is deferred.", filter: { states: LIVE_STATES, outcomes: ["OUTCOME_DEFERRED"] },
-      columns: { ...identity, ...request, Start: (task) => describeWindow(task.decision), "Waits for": (task) => describeWait(task.decision.reason) },
+      completeTask: addOutlook,
+      columns: { ...identity, ...request, Start: (task) => describeOutlook(task, describeWindow), "Waits for": (task) => describeOutlook(task, ({ reason }) => describeWait(reason)) },
+    },
+    slowed: {
+      title: "Throttled and suspended jobs", emptyText: "No job is throttled or suspended.", filter: { slowed: true },
+      columns: {
+        ...identity, Cell: (task) => createCell(task.cell), State: createStateBadge, Granted: describeGrant, Resumes: describeResumption,
+        "Last decision": (task) => describeOutlook(task, ({ reason }) => reason?.message),
+      },
     },
     approvals: {
       title: "Approval queue", emptyText: "No task needs approval.", filter: { states: ["TASK_STATE_PENDING"], outcomes: ["OUTCOME_NEEDS_APPROVAL"] },
@@ -98,9 +120,19 @@ function parseRouteFilter(viewer, { filterTenant, filterId, filterLabel, filterS
   };
 }
 
+async function loadTasks({ filter, completeTask = (task) => task }, count, pageToken) {
+  const { tasks, nextPageToken } = await listTasks(filter, count, pageToken);
+  return { tasks: await Promise.all(tasks.map(completeTask)), nextPageToken };
+}
+
 export async function loadTaskList(viewer, name, route) {
-  const { title, emptyText, filter, columns } = defineLists(viewer)[name];
-  const { tasks, nextPageToken } = await listTasks(name === "tasks" ? parseRouteFilter(viewer, route) : filter, PAGE_SIZE, route.page);
+  const list = defineLists(viewer)[name], { title, emptyText, columns } = list;
+  if (name === "tasks") list.filter = parseRouteFilter(viewer, route);
+  const { tasks, nextPageToken, refusal } = await loadTasks(list, PAGE_SIZE, route.page).catch((error) => (isRefusal(error) ? { refusal: error } : Promise.reject(error)));
+  if (refusal) {
+    return createCard(createHeading(title, createElement("a", { href: `#view=${name}` }, "Show all")),
+      createElement("p", { class: "error" }, `The filter or the page in this address is invalid: ${refusal.message}`));
+  }
   return createCard(
     createHeading(route.filterCell ? `${title} of ${route.filterCell}` : title,
       route.page && createLink({ page: "" }, "First page"), nextPageToken && createLink({ page: nextPageToken }, "Next page")),
@@ -109,7 +141,7 @@ export async function loadTaskList(viewer, name, route) {
 
 // Returns the first tasks of a list, or nothing if it is empty.
 export async function loadTaskPreview(viewer, name) {
-  const { title, filter, columns } = defineLists(viewer)[name];
-  const { tasks } = await listTasks(filter, PREVIEW_SIZE);
+  const list = defineLists(viewer)[name], { title, columns } = list;
+  const { tasks } = await loadTasks(list, PREVIEW_SIZE);
   return tasks.length > 0 && createCard(createHeading(title, createLink({ view: name }, "Show all")), createTable(columns, tasks));
 }

@@ -485,8 +485,11 @@ type TaskFilter struct {
 	HasInputs          bool                   `protobuf:"varint,8,opt,name=has_inputs,json=hasInputs,proto3" json:"has_inputs,omitempty"`
 	RequestIdSubstring string                 `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
 	Group              string                 `protobuf:"bytes,80,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	HasMove            bool                   `protobuf:"varint,260,opt,name=has_move,json=hasMove,proto3" json:"has_move,omitempty"`
+	// If nonzero, the time at which the job is throttled or suspended.
+	SlowedAt      int64 `protobuf:"varint,261,opt,name=slowed_at,json=slowedAt,proto3" json:"slowed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -589,6 +592,20 @@ func (x *TaskFilter) GetGroup() string {
 	return ""
 }
 
+func (x *TaskFilter) GetHasMove() bool {
+	if x != nil {
+		return x.HasMove
+	}
+	return false
+}
+
+func (x *TaskFilter) GetSlowedAt() int64 {
+	if x != nil {
+		return x.SlowedAt
+	}
+	return 0
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -633,7 +650,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xc5\x03\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xff\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -647,7 +664,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"has_inputs\x18\b \x01(\bR\thasInputs\x120\n" +
 	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x12\x14\n" +
-	"\x05group\x18P \x01(\tR\x05group\x1a9\n" +
+	"\x05group\x18P \x01(\tR\x05group\x12\x1a\n" +
+	"\bhas_move\x18\x84\x02 \x01(\bR\ahasMove\x12\x1c\n" +
+	"\tslowed_at\x18\x85\x02 \x01(\x03R\bslowedAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"

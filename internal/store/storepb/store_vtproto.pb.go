@@ -347,6 +347,25 @@ func (m *TaskFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowedAt))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.HasMove {
+		i--
+		if m.HasMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RequestIdSubstring) > 0 {
 		i -= len(m.RequestIdSubstring)
 		copy(dAtA[i:], m.RequestIdSubstring)
@@ -651,6 +670,12 @@ func (m *TaskFilter) SizeVT() (n int) {
 	l = len(m.RequestIdSubstring)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasMove {
+		n += 3
+	}
+	if m.SlowedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1848,6 +1873,45 @@ func (m *TaskFilter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestIdSubstring = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMove = bool(v != 0)
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowedAt", wireType)
+			}
+			m.SlowedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

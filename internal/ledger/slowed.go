@@ -1,0 +1,8 @@
+package ledger
+
+import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+
+// IsSlowed reports whether the task's job is throttled or suspended at now.
+func IsSlowed(task *ledgerpb.Task, now int64) bool {
+	return IsStarted(task) && task.Move == nil && !HasJobExited(task) && FindSegment(task.Reservation, now).GetPower() < task.Spec.Power
+}
