@@ -21,5 +21,9 @@ A ramp that begins within a second of a rise can still make that rise too high u
 **Share of the loop.** After 300 ms, ticks and reports used to get a turn for each 4 ms of limits, however long theirs was. A turn of limits now lasts
 four times as long as the rest of the last step, up to 40 ms.
 
-**What remains.** `BenchmarkCutOfLongJobs` takes 0.64 ms of the serial loop for each cell: 49% in the commit, 22% to choose the victims, 16% to build
+**Decoding.** On 6,400 cells of real processes, decoding took 34% of the serial time of a cut. Other goroutines now decode the next 32 cells.
+In three paired runs of `BenchmarkCutOfLongJobs` on a shared host, the serial CPU time for 6,400 cells fell from 4.1 to 5.1 s to 3.8 to 4.1 s.
+On 1,600 cells the gain was within the noise.
+
+**What remains.** Before that change, on 1,600 cells, the benchmark took 0.64 ms of the serial loop for each cell: 49% in the commit, 22% to choose the victims, 16% to build
 their revisions and 11% to decode the tasks. The limits alone would take 6 µs. Only a cut that rewrites no task can approach that (`cut-of-many-jobs`).

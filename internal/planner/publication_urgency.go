@@ -9,21 +9,22 @@ const cutNotice = 60_000
 
 // FindPublicationDueTime returns by when publication should be planned. That is now, unless its only
 // restriction is a distant forecast cut. The shedding for such a cut must not delay one that is in force.
-func (p *Planner) FindPublicationDueTime(now int64, publication *ledgerpb.Publication) int64 {
+// mayShed is false if the publication lowers no limit.
+func (p *Planner) FindPublicationDueTime(now int64, publication *ledgerpb.Publication) (dueTime int64, mayShed bool) {
 	cell := p.state.Cell(publication.Cell)
 	if cell == nil || len(cell.Record.Limits) == 0 {
-		return now
+		return now, false
 	}
 	record, next := cell.Record, publication.Telemetry
 	current := record.Telemetry
 	if next.SafetyPower > current.GetSafetyPower() || next.SafetyHeat > current.GetSafetyHeat() || next.Degraded != current.GetDegraded() {
-		return now
+		return now, true
 	}
 	cutTime := findFirstReduction(now, record.Limits, convertForecast(now, next, publication.Forecast))
 	if cutTime == Never {
-		return now
+		return now, false
 	}
-	return max(now, min(cutTime-cutNotice, current.GetValidUntil()-cutNotice, findUnobservedRise(record)))
+	return max(now, min(cutTime-cutNotice, current.GetValidUntil()-cutNotice, findUnobservedRise(record))), true
 }
 
 // findFirstReduction returns the first time from now on at which next is below current, or Never. next starts at now, and current is not empty.

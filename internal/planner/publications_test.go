@@ -78,6 +78,7 @@ func TestPublicationIsDueAMinuteBeforeItsFirstCut(t *testing.T) {
 		"cut beyond the validity": {s.newPublication("p0-c0", 2000, s.newStep(2*hour, 500)), validUntil - minute},
 		"degraded cell":           {degraded, s.now},
 	} {
-		expectEqual(t, name, s.planner.FindPublicationDueTime(s.now, test.publication), test.expected)
+		dueTime, _ := s.planner.FindPublicationDueTime(s.now, test.publication)
+		expectEqual(t, name, dueTime, test.expected)
 	}
 }

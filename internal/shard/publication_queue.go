@@ -35,6 +35,9 @@ type queuedPublication struct {
 	dueTime int64
 	number  uint64
 	waiters []*publishCommand
+	mayShed bool
+	// decoding is nil until the decoding of the cell's tasks has begun, and then delivers its result.
+	decoding chan ledger.TaskDecoding
 }
 
 // publishCommand collects the results of the publications of one command.
@@ -53,8 +56,8 @@ func newPublicationQueue() publicationQueue {
 	}
 }
 
-// push adds publication, which is a part of waiter.
-func (q *publicationQueue) push(key publicationKey, publication *ledgerpb.Publication, dueTime int64, waiter *publishCommand) {
+// push adds publication, which is a part of waiter, and returns the entry that stands for it.
+func (q *publicationQueue) push(key publicationKey, publication *ledgerpb.Publication, dueTime int64, waiter *publishCommand) *queuedPublication {
 	entry := q.byKey[key]
 	if entry == nil {
 		q.lastNumber++
@@ -67,6 +70,7 @@ func (q *publicationQueue) push(key publicationKey, publication *ledgerpb.Public
 	q.byDueTime.Delete(entry)
 	entry.dueTime, entry.waiters = min(entry.dueTime, dueTime), append(entry.waiters, waiter)
 	q.byDueTime.Set(entry)
+	return entry
 }
 
 // pop removes the publication that is due first. It requires a nonempty queue.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -15,6 +16,8 @@ const (
 	publicationWeight   = 4
 	minPublicationSlice = 4 * time.Millisecond
 	maxPublicationSlice = 40 * time.Millisecond
+	// The tasks of the next decodingLookahead cells of a cut are decoded on other goroutines.
+	decodingLookahead = 32
 	// maxCutLead is how long reports and the planner's own work may wait for publications, in milliseconds.
 	maxCutLead = 300
 )
@@ -33,7 +36,9 @@ func (c *Core) enqueuePublications(queued *queuedCommand) bool {
 			cell: publication.Cell, platform: publication.Platform, publisher: publication.Telemetry.GetPublisher(),
 			skipsNewCells: command.SkipsNewCells, isExpired: publication.Telemetry.GetValidUntil() <= now,
 		}
-		c.publications.push(key, publication, c.planner.FindPublicationDueTime(now, publication), waiter)
+		dueTime, mayShed := c.planner.FindPublicationDueTime(now, publication)
+		entry := c.publications.push(key, publication, dueTime, waiter)
+		entry.mayShed = entry.mayShed || mayShed
 	}
 	return true
 }
@@ -49,7 +54,9 @@ func (c *Core) runPublications() {
 	}
 	sliceEnd := clock.Add(timeSlice)
 	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); count++ {
-		c.runPublication(clock.UnixMilli(), c.publications.pop())
+		entry := c.publications.pop()
+		c.startDecodings()
+		c.runPublication(clock.UnixMilli(), entry)
 		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock
@@ -59,9 +66,43 @@ func (c *Core) canRunPublications() bool {
 	return !c.publications.isEmpty() && c.hasCapacity(classControl)
 }
 
+// startDecodings decodes the tasks that the next publications may shed. A large shard holds those only encoded.
+func (c *Core) startDecodings() {
+	count := 0
+	c.publications.byDueTime.Scan(func(entry *queuedPublication) bool {
+		if entry.mayShed && entry.decoding == nil {
+			entry.decoding = make(chan ledger.TaskDecoding, 1)
+			c.startDecoding(c.state.Cell(entry.key.cell), entry.decoding)
+		}
+		count++
+		return count < decodingLookahead
+	})
+}
+
+// startDecoding sends the tasks of cell, which may be nil, to result, if any need decoding.
+func (c *Core) startDecoding(cell *ledger.Cell, result chan<- ledger.TaskDecoding) {
+	if cell == nil || c.runInBackground == nil {
+		return
+	}
+	if decoding := c.state.NewTaskDecoding(cell); len(decoding) > 0 {
+		c.runInBackground(func() {
+			decoding.DecodeTasks()
+			result <- decoding
+		})
+	}
+}
+
 func (c *Core) runPublication(now int64, entry *queuedPublication) {
 	command := &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{entry.publication}, SkipsNewCells: entry.key.skipsNewCells}
-	result := c.planner.Execute(now, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: command}})
+	var decoding ledger.TaskDecoding
+	select {
+	case decoding = <-entry.decoding:
+	default: // The planner decodes the tasks itself, which is faster than waiting for a starved goroutine.
+	}
+	var result *ledgerpb.Result
+	c.state.RunWithDecodedTasks(decoding, func() {
+		result = c.planner.Execute(now, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: command}})
+	})
 	c.collectChanges()
 	for _, waiter := range entry.waiters {
 		if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
