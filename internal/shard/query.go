@@ -220,7 +220,7 @@ func addJob(summary *shardpb.CellSummary, task *ledgerpb.Task, now int64) {
 	if !ledger.IsStarted(task) || task.Cell != summary.Record.Name {
 		return
 	}
-	if task.Move == nil && ledger.FindSegment(ledger.GetProfile(task), now).GetPower() < task.Spec.Power {
+	if ledger.IsSlowed(task, now) {
 		summary.SlowedJobCount++
 	}
 	workDone := ledger.EstimateWorkDone(task, now)
