@@ -27,6 +27,7 @@ A process with less than one core now saves one image at a time, and the engine'
 The overhead alone would make a save on a full cell many times slower than its plan, and the planner fills cells on purpose. So a program lends part of its grant to its own save.
 
 With 0.2 W free, the same four jobs peak at 1.86 W over 4 s: 1.60 W for the agent and 0.26 W for the engines. That is one run on a busy host.
+At first no move ended in 150 s, since a capture without parts reported no progress, and a move expires after 30 s without any. With that report, all four had moved after about 104 s, and the peak was 2.09 W.
 
 Sessions, starts and the engine's encoding of its kernel are counted but cannot wait. If they alone exceed the allowance, bulk work continues at 2 MiB/s and the meter shows the excess.
 The grants of synthetic jobs count toward the allowance, because their CPU time is the agent's.

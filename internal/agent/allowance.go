@@ -17,7 +17,7 @@ const saveCoreCount = 4
 
 // allowance is the power that the agent may draw for one cell. It is the sum of the cell's overhead, the power that
 // no job is granted, and the grants that pay for work inside the agent: those of synthetic jobs, and the loans of
-// programs. With the programs' limits it never exceeds the sensed limit. The cell's mutex guards all but load.
+// programs. With the programs' limits it never exceeds the sensed limit. The cell's mutex guards all but the atomic fields.
 type allowance struct {
 	programs map[uint64]*programGrant
 	// ownPower is the overhead and the free power, and jobPower is the rest.
@@ -26,8 +26,14 @@ type allowance struct {
 	millicores int64
 	// ownEnergy and jobEnergy integrate those powers from the start of the meter's window to updatedAt.
 	ownEnergy, jobEnergy, updatedAt int64
+	// suspendedPower is the part of the overhead that suspended programs may draw.
+	suspendedPower atomic.Int64
 	// load is CellDraw.agent.
 	load atomic.Pointer[umbrav1.ProgramLoad]
+}
+
+func (a *allowance) getOverheadPower() int64 {
+	return hardware.OverheadPowerMilliwatts - a.suspendedPower.Load()
 }
 
 // programGrant is the power of a program that is not suspended.
@@ -77,7 +83,7 @@ func (c *cell) updateAllowance(now int64, reading core.Reading) {
 
 	receiveHeat := reading.TransferHeat * min(c.meter.addBytes(now, 0), reading.LinkRate) / max(1, reading.LinkRate)
 	freePower := max(0, min(reading.Power-c.draw.Power, reading.Heat-c.draw.Heat-receiveHeat))
-	a.ownPower, a.jobPower = hardware.OverheadPowerMilliwatts+freePower, c.draw.Power
+	a.ownPower, a.jobPower = a.getOverheadPower()+freePower, c.draw.Power
 	for _, grant := range a.programs {
 		var lentPower int64
 		if grant.saveCount > 0 && freePower < saveCoreCount*corePower {

@@ -7,14 +7,44 @@ import (
 	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 type limitedProgram struct {
 	driver.Metered
+	driver.Instance
 	coreLimit float64
+	isHalted  bool
 }
 
 func (p *limitedProgram) SetCoreLimit(coreCount float64) { p.coreLimit = coreCount }
+
+func (p *limitedProgram) SetPowerShare(float64) {}
+
+func (p *limitedProgram) GetUsage() (driver.Usage, bool) { return driver.Usage{}, false }
+
+func (p *limitedProgram) Halt() { p.isHalted = true }
+
+func TestSuspendedProgramsDrawOnlyTheirPartOfTheOverhead(t *testing.T) {
+	c := &cell{agent: &agent{}}
+	c.agent.sensor = newSensor(c.agent)
+	job := driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 10_000}}}
+	for id := range uint64(200) {
+		program := &limitedProgram{}
+		c.grantPower(&workspace{taskID: id, instance: program, job: job}, 0)
+		if !program.isHalted {
+			c.agent.sensor.programs[c][id].millicores = 1
+		}
+	}
+
+	loads := c.agent.sensor.listProgramLoads(c)
+	c.updateAllowance(0, core.Reading{})
+
+	if len(loads) != 1 || loads[0].Millicores < 60 || loads[0].Millicores*c.getCorePower()/1000 > loads[0].GrantedMilliwatts ||
+		loads[0].GrantedMilliwatts+c.allowance.ownPower > hardware.OverheadPowerMilliwatts {
+		t.Errorf("loads = %v and ownPower = %d, expected at least 60 programs within the overhead", loads, c.allowance.ownPower)
+	}
+}
 
 func TestAllowanceAndProgramLimitsSumToTheSensedLimit(t *testing.T) {
 	random, c := rand.New(rand.NewPCG(1, 0)), &cell{agent: &agent{}}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
@@ -45,7 +44,7 @@ func (a *agent) meterWindow(duration int64, usedTime time.Duration) {
 	}
 	for index, c := range a.cells {
 		var load *umbrav1.ProgramLoad
-		if power := float64(ownPowers[index]) * unpaidCoreCount / ownCoreCount; power > hardware.OverheadPowerMilliwatts {
+		if power := float64(ownPowers[index]) * unpaidCoreCount / ownCoreCount; int64(power) > c.allowance.getOverheadPower() {
 			load = &umbrav1.ProgramLoad{GrantedMilliwatts: ownPowers[index], Millicores: 1000 * int64(power) / c.getCorePower()}
 		}
 		if c.allowance.load.Swap(load) != load {

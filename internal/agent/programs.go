@@ -13,6 +13,9 @@ import (
 // cpuWindow is the least time over which a program's CPU time is averaged. It spans many stops of a throttled one.
 const cpuWindow = 4 * time.Second
 
+// suspendedMilliwatts of the overhead pay for the thousandth of a core that each suspended program keeps. Further ones are halted.
+const suspendedMilliwatts = 500
+
 // programMeter averages the CPU time that one program uses under its present grant.
 type programMeter struct {
 	instance          driver.Metered
@@ -54,6 +57,20 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		s.programs[c] = map[uint64]*programMeter{}
 	}
 	s.programs[c][w.taskID] = &programMeter{instance: instance, grantedMilliwatts: grantedMilliwatts, windowStart: usage}
+	if grantedMilliwatts == 0 && s.sumSuspendedPower(c) > suspendedMilliwatts {
+		instance.Halt()
+	}
+}
+
+// sumSuspendedPower returns what a cell's suspended programs may draw unless they are halted. The caller holds the mutex.
+func (s *sensor) sumSuspendedPower(c *cell) int64 {
+	var millicores int64
+	for _, meter := range s.programs[c] {
+		if meter.grantedMilliwatts == 0 {
+			millicores++
+		}
+	}
+	return millicores * c.getCorePower() / 1000
 }
 
 var _ core.Halting = (*cell)(nil)
@@ -87,10 +104,17 @@ func (s *sensor) meterPrograms() {
 
 // listProgramLoads returns the loads of a cell's programs that use CPU time. The caller holds the mutex.
 func (s *sensor) listProgramLoads(c *cell) (loads []*umbrav1.ProgramLoad) {
+	c.allowance.suspendedPower.Store(min(suspendedMilliwatts, s.sumSuspendedPower(c)))
+	suspended := &umbrav1.ProgramLoad{GrantedMilliwatts: suspendedMilliwatts}
 	for _, meter := range s.programs[c] {
-		if meter.millicores > 0 {
+		if meter.grantedMilliwatts == 0 {
+			suspended.Millicores += meter.millicores
+		} else if meter.millicores > 0 {
 			loads = append(loads, &umbrav1.ProgramLoad{GrantedMilliwatts: meter.grantedMilliwatts, Millicores: meter.millicores})
 		}
+	}
+	if suspended.Millicores > 0 {
+		loads = append(loads, suspended)
 	}
 	return loads
 }

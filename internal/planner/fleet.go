@@ -85,8 +85,6 @@ type cellEntry struct {
 	// countedLimit is the cell's term of fleet.capacity.
 	countedLimit  timeline.Load
 	criticalPower int64
-	// pendingSaveBytes sums getPendingSaveBytes.
-	pendingSaveBytes int64
 	// unobservedRiseAt is the result of findUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -238,9 +236,6 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	}
 	if !ledger.IsStarted(task) {
 		return
-	}
-	if task.Eviction != nil {
-		cell.pendingSaveBytes += sign * getPendingSaveBytes(task)
 	}
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)

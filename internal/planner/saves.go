@@ -14,19 +14,8 @@ import (
 
 // EstimateSaveTransfer implements preemption.Link.
 func (p *Planner) EstimateSaveTransfer(task *ledgerpb.Task, byteCount int64) int64 {
-	pendingBytes := -getPendingSaveBytes(p.state.Task(task.Id))
-	for _, cell := range p.replicas.FindPlatformOf(task.Cell).Cells {
-		pendingBytes += p.fleet.cells.Get(cell.Name).pendingSaveBytes
-	}
-	return p.replicas.EstimateTransferTime(task.Cell, byteCount+preemption.TransferFactor*pendingBytes)
-}
-
-// getPendingSaveBytes returns the size of the state that task, which may be nil, saves for its eviction, or 0.
-func getPendingSaveBytes(task *ledgerpb.Task) int64 {
-	if !ledger.IsStarted(task) || task.Eviction.GetSignalAt() == 0 {
-		return 0
-	}
-	return ledger.EstimateStateBytes(task)
+	now := p.state.Time()
+	return p.replicas.PlanTransfer(now, task, byteCount, now).End - now
 }
 
 func (p *Planner) estimateSaveTime(task *ledgerpb.Task) int64 {

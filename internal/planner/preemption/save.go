@@ -36,7 +36,7 @@ type Link interface {
 // ComputeSaveTime returns how long before its release an instance begins to save its state. stateBytes sums
 // the states that are saved for the same release, its own included. This is the only formula for saves.
 func ComputeSaveTime(link Link, task *ledgerpb.Task, stateBytes int64) int64 {
-	return task.Spec.StopGracePeriod + CaptureTime + link.EstimateSaveTransfer(task, TransferFactor*stateBytes)
+	return task.Spec.StopGracePeriod + CaptureTime + TransferFactor*link.EstimateSaveTransfer(task, stateBytes)
 }
 
 // CanSave reports whether a save that begins at now keeps work of the task's program that a fence would discard.

@@ -8,23 +8,31 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// Each move reserves time on the backplane of its source's platform. The reservations follow from the tasks'
+// Each move and pending save reserves time on the backplane of its platform. The reservations follow from the tasks'
 // records, so a new leader has the same ones. The planner does not know the progress of a move, and
-// therefore reserves all of its bytes from the present time on until it ends.
+// therefore reserves all of its bytes from the present time on until it ends. So it does for a save, which a cut may advance.
 
-// observeTransfers observes the replacement of old by task. Either may be nil.
-func (m *Manager) observeTransfers(old, task *ledgerpb.Task) {
-	if reservesLink(old) {
-		if platform := m.FindPlatformOf(old.Cell); platform != nil {
-			platform.senderIDs.Remove(old.Id)
-		}
+// countTransfer adds the reservation of task, which may be nil, to its platform if sign is 1, and removes it if sign is -1.
+func (m *Manager) countTransfer(task *ledgerpb.Task, sign int64) {
+	isMoving := len(task.GetMove().GetChain()) > 0
+	if !isMoving && !awaitsSave(task) {
+		return
 	}
-	if reservesLink(task) {
-		m.FindPlatformOf(task.Cell).senderIDs.Add(task.Id)
+	switch platform := m.FindPlatformOf(task.Cell); {
+	case platform == nil:
+	case !isMoving:
+		platform.pendingSaveBytes += sign * ledger.EstimateStateBytes(task)
+	case sign > 0:
+		platform.senderIDs.Add(task.Id)
+	default:
+		platform.senderIDs.Remove(task.Id)
 	}
 }
 
-func reservesLink(task *ledgerpb.Task) bool { return len(task.GetMove().GetChain()) > 0 }
+// awaitsSave reports whether task, which may be nil, must save for its eviction, and has yet to begin the move that does so.
+func awaitsSave(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) && task.Eviction.GetSignalAt() != 0 && len(task.Move.GetChain()) == 0
+}
 
 // newIdleLink returns the platform's backplane without reservations.
 func (d *Platform) newIdleLink() timeline.Link {
@@ -40,6 +48,11 @@ func (m *Manager) buildLink(now int64, task *ledgerpb.Task) timeline.Link {
 			link.ReserveTransfer(EstimateMoveBytes(m.state, m.state.Task(id)), now)
 		}
 	}
+	saveBytes := platform.pendingSaveBytes
+	if own := m.state.Task(task.Id); awaitsSave(own) && own.Cell == task.Cell {
+		saveBytes -= ledger.EstimateStateBytes(own)
+	}
+	link.ReserveTransfer(saveBytes, now)
 	return link
 }
 
@@ -47,12 +60,6 @@ func (m *Manager) buildLink(now int64, task *ledgerpb.Task) timeline.Link {
 func (m *Manager) PlanTransfer(now int64, task *ledgerpb.Task, byteCount, earliestStart int64) timeline.Transfer {
 	link := m.buildLink(now, task)
 	return link.PlanTransfer(byteCount, earliestStart)
-}
-
-// PlanTransferBefore is PlanTransfer for the latest transfer that ends by latestEnd. If none does, it returns the earliest one.
-func (m *Manager) PlanTransferBefore(now int64, task *ledgerpb.Task, byteCount, latestEnd int64) timeline.Transfer {
-	link := m.buildLink(now, task)
-	return link.PlanTransferBefore(byteCount, now, latestEnd)
 }
 
 // EstimateTransferTime returns the milliseconds that byteCount takes on the named cell's backplane, if it goes before every reservation.

@@ -65,7 +65,8 @@ func (m *Manager) Observe(change *ledger.Change) {
 	}
 	for _, task := range change.Tasks {
 		m.observeTask(task.Old, task.New)
-		m.observeTransfers(task.Old, task.New)
+		m.countTransfer(task.Old, -1)
+		m.countTransfer(task.New, 1)
 		m.inputLocations.observeTask(m.state.Time(), task.Old, task.New)
 	}
 	for _, object := range change.Objects {

@@ -17,8 +17,9 @@ type Platform struct {
 	Cells     []*ledger.Cell
 	traffic   periodicTraffic
 	crosslink crosslinkHealth
-	// senderIDs holds the tasks that reserve time on the backplane.
-	senderIDs ledger.IDSet
+	// senderIDs holds the moving tasks, and pendingSaveBytes sums the states of those for which awaitsSave holds.
+	senderIDs        ledger.IDSet
+	pendingSaveBytes int64
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.
 	fetchCount int
 	// incomingMoveCount is the number of moves whose only receiver is on the platform.
