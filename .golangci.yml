@@ -41,6 +41,16 @@ linters:
           list-mode: lax
           deny:
             - {pkg: github.com/kobalt-orbital/umbra/internal, desc: "the planner depends only on the ledger"}
+        planner-inputs:
+          files: ["**/internal/planner/telemetry/**", "**/internal/planner/estimates/**", "**/internal/planner/placement/**", "**/internal/planner/fluid/**"]
+          allow:
+            - github.com/kobalt-orbital/umbra/internal/planner/commit
+            - github.com/kobalt-orbital/umbra/internal/planner/fluid
+            - github.com/kobalt-orbital/umbra/internal/planner/lifecycle
+            - github.com/kobalt-orbital/umbra/internal/planner/telemetry
+          list-mode: lax
+          deny:
+            - {pkg: github.com/kobalt-orbital/umbra/internal/planner, desc: "limits, estimates and indexes do not depend on the decisions that use them"}
         shard:
           files: ["**/internal/consensus/**", "**/internal/store/**", "**/internal/shard/**", "**/internal/cluster/**", "!$test"]
           deny:

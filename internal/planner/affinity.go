@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -11,7 +12,7 @@ import (
 // countRequest adds the load that a live task requests, multiplied by sign.
 func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 	f.requestedLoad = f.requestedLoad.Plus(timeline.Load{Power: sign * spec.Power, Heat: sign * spec.Heat})
-	watts := sign * toWatts(spec.Power)
+	watts := sign * estimates.ToWatts(spec.Power)
 	f.liveRequests = f.liveRequests.Plus(fluid.Amount{Power: watts, Work: watts * min(spec.Duration, maxPlanHorizon)})
 	for _, name := range spec.Platforms {
 		power := sign * (spec.Power / int64(len(spec.Platforms)))

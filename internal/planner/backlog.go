@@ -6,9 +6,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -110,7 +112,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	w := &waiter{
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
-		sizeClass: int8(getSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
+		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
 	}
 	if task.StartedAt == 0 {
 		w.work += spec.Power * lifecycle.GetPaddingTime(task)
@@ -223,7 +225,7 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	}
 	retry := now + max(minRetryDelay, delay)
 	if w.isRetryOptional {
-		retry = -roundDown(-retry, delay/rankPrecisionDivisor)
+		retry = -estimates.RoundDown(-retry, delay/rankPrecisionDivisor)
 	}
 	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
 		if changeTime > now {
@@ -236,7 +238,7 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	if reservationTime > now {
 		retry = min(retry, reservationTime)
 	}
-	if ratedAt := p.fleet.all.ratings.lastAddedAt + ratingTimeout; ratedAt > now && !getMinRequirement(task.Spec).FitsIn(p.fleet.all.ratings.getBest(ratedAt)) {
+	if ratedAt := p.fleet.all.ratings.LastAddedAt + telemetry.RatingTimeout; ratedAt > now && !getMinRequirement(task.Spec).FitsIn(p.fleet.all.ratings.GetBest(ratedAt)) {
 		retry = min(retry, ratedAt)
 	}
 	if retry >= expiry {

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
@@ -100,7 +101,7 @@ func TestOpeningIsFilledInBoundedTicks(t *testing.T) {
 		s.publish(cell.Record.Name, 200)
 	}
 	s.submitMany("task", 2*cellCount*tasksPerCell, 30, minute, hour)
-	s.advance(restoreDelay)
+	s.advance(estimates.RestoreDelay)
 	for cell := range s.state.Cells("") {
 		s.tryCommand(newPublishCommand(s.newPublication(cell.Record.Name, 2000)))
 	}

@@ -94,7 +94,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
 	if owner.quota.Total[ledger.QuotaWork] != ledger.UnlimitedQuota && isExtended {
-		demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(task.Spec)))
+		demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.GetExtraPadding(task.Spec)))
 	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	if !found && level == preemptNone {
@@ -146,7 +146,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 // reach another cell, and the earliest time to send it. A cut may end, so the
 // task first waits in proportion to the cost of the move, as far as its slack allows.
 func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, moveAt int64) {
-	handoffTime := p.margins.estimateHandoffTime(task.Spec)
+	handoffTime := p.margins.EstimateHandoffTime(task.Spec)
 	if !ledger.NeedsObject(task.Spec) {
 		return handoffTime, now
 	}

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 )
 
@@ -99,7 +100,7 @@ func TestOneTickStartsPartOfACrowdedCell(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publish("p0-c0", 200)
 	s.submitMany("task", 500, 1, minute, hour)
-	s.advance(restoreDelay)
+	s.advance(estimates.RestoreDelay)
 	s.tryCommand(newPublishCommand(s.newPublication("p0-c0", 2000)))
 
 	s.planner.Tick(s.now)

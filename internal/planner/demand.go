@@ -4,6 +4,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -42,9 +43,9 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	}
 	margin := p.computeStartMargin(task)
 	if task.StartedAt != 0 {
-		margin = min(p.margins.computeFinishMargin(task), max(0, slack-padding)/2)
+		margin = min(p.margins.ComputeFinishMargin(task), max(0, slack-padding)/2)
 	}
-	padding += min(p.margins.getExtraPadding(spec), max(0, slack-margin-padding)/2)
+	padding += min(p.margins.GetExtraPadding(spec), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-lifecycle.RejectionMargin), End: spec.Deadline - margin,
@@ -55,11 +56,11 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 // computeStartMargin returns how long before the deadline the first profile of a task ends at the latest.
 // While others wait for the same load, it leaves the slack that a move away from a cut needs.
 func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
-	margin := p.margins.computeFinishMargin(task)
+	margin := p.margins.ComputeFinishMargin(task)
 	if p.isBacklogShort() {
 		return margin
 	}
-	return max(margin, min(contendedStartMargin, task.Spec.Duration/contendedStartDivisor, computeInitialSlack(task)/2))
+	return max(margin, min(contendedStartMargin, task.Spec.Duration/contendedStartDivisor, estimates.ComputeInitialSlack(task)/2))
 }
 
 // computeContinuationWork returns the work that a profile from now on must grant to cover a started task.
@@ -74,7 +75,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	spec := task.Spec
 	work := computeContinuationWork(now, task)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
-	padding := lifecycle.ProfilePadding + p.margins.getExtraPadding(spec)
+	padding := lifecycle.ProfilePadding + p.margins.GetExtraPadding(spec)
 	if decision := task.Decision; decision.DecidedAt == task.ExtendedAt && lifecycle.ComputeUncoveredWork(task) > 0 {
 		// The last extension was too short, so its round trip exceeds the usual padding.
 		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)
@@ -134,7 +135,7 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 	if task.StartedAt != 0 || spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() || !p.fleet.isLarge(spec) {
 		return 0
 	}
-	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, ledger.EstimateStateBytes(task)), computeInitialSlack(task)/2)
+	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, ledger.EstimateStateBytes(task)), estimates.ComputeInitialSlack(task)/2)
 }
 
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.
@@ -151,3 +152,20 @@ func (p *Planner) checkHostInService(task *ledgerpb.Task, cell *cellEntry, isInS
 }
 
 func getEnd(profile []timeline.Grant) int64 { return profile[len(profile)-1].End }
+
+// avoidFall makes demand, which is that of task, leave free what the cell's next fall is expected to take.
+//
+// An oscillation never leaves a cell idle: it binds no critical task, and no task that lacks
+// a covering profile while the cell has much free load. Such jobs then use the next rises.
+func (c *cellEntry) avoidFall(now int64, task *ledgerpb.Task, demand *timeline.Demand) {
+	if !c.trend.HasPrediction(now) {
+		return
+	}
+	lookahead, runTime := int64(estimates.RampLookahead), demand.Work/demand.Load.Power
+	if demand.End-now-runTime > yieldingSlackFactor*runTime {
+		lookahead = estimates.MinRampLookahead
+	}
+	demand.Headroom = c.trend.PredictRamp(now, min(lookahead, demand.Start-now+runTime+estimates.MinRampInterval))
+	isTentative := needsWaiter(task) && (ledger.GetPriorityRank(task.Spec) == ledger.RankCritical || c.hasFreePart(now, unboundLoadDivisor))
+	demand.Ceiling = c.trend.PredictReturn(now, isTentative)
+}

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 // visitCells visits the cells that have changed, and those whose free load has changed with time.
@@ -34,10 +35,10 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	p.committer.AddCost(1)
 	cell.expireObligations(now)
 	if now >= p.findStalenessTime(cell) {
-		p.fallBackToSafeLimits(now, cell)
+		_ = p.commitLimits(now, cell, telemetry.FallBackToSafeLimits(now, cell.Record))
 	}
 	if now >= p.findRiseExpiry(cell) {
-		p.withdrawRises(now, cell)
+		_ = p.commitLimits(now, cell, telemetry.WithdrawRises(now, cell.Record))
 	}
 	if now >= cell.sweptAt+exitTimeout/2 {
 		cell.sweptAt = now
@@ -77,11 +78,11 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 	if cell.nextLimitAt <= now {
 		cell.nextLimitAt = Never
-		if limits := cell.Record.Limits; len(limits) > 0 && findLimitIndex(limits, now)+1 < len(limits) {
-			cell.nextLimitAt = limits[findLimitIndex(limits, now)+1].Start
+		if limits := cell.Record.Limits; len(limits) > 0 && telemetry.FindLimitIndex(limits, now)+1 < len(limits) {
+			cell.nextLimitAt = limits[telemetry.FindLimitIndex(limits, now)+1].Start
 		}
 	}
-	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.trend.findNextChange(now))
+	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.trend.FindNextChange(now))
 	if cell.isFillOwed {
 		next = min(next, cell.nextFillAt)
 	}

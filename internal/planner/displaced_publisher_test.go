@@ -1,6 +1,10 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
+)
 
 // publishAs publishes p0-c0, expects a limit of expectedWatts, and advances beyond a validity of one second.
 func (s *testShard) publishAs(publisher string, powerWatts, validity, expectedWatts int64) {
@@ -9,7 +13,7 @@ func (s *testShard) publishAs(publisher string, powerWatts, validity, expectedWa
 	publication.Telemetry.Publisher, publication.Telemetry.ValidUntil = publisher, s.now+validity
 	s.tryCommand(newPublishCommand(publication))
 	s.expectLimit(s.now, expectedWatts)
-	s.advance(second + handoverDelay)
+	s.advance(second + telemetry.HandoverDelay)
 }
 
 func TestReplacedPublisherNeitherLiftsNorLocksOutTheCutsOfItsSuccessor(t *testing.T) {
@@ -45,7 +49,7 @@ func TestLimitOfAWrongPublisherEndsWithItsValidityOrAnOperatorsPublication(t *te
 	s.publishAs("hardware", 2000, hour, 2000)
 
 	s.publishAs("wrong", 500, 24*hour, 500)
-	s.publishAs(OperatorPublisher, 1800, second, 1800)
+	s.publishAs(telemetry.OperatorPublisher, 1800, second, 1800)
 	s.publishAs("hardware", 2000, hour, 2000)
 	s.publishAs("wrong", 500, hour, 2000)
 }
@@ -54,7 +58,7 @@ func TestEstablishedPublisherKeepsItsCell(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publishAs("original", 2000, second, 2000)
 	s.publishAs("successor", 2000, 3*hour, 2000)
-	s.advance(establishedTenure)
+	s.advance(telemetry.FinalBindingDuration)
 	s.publishAs("successor", 2000, hour, 2000)
 	s.publishAs("original", 500, hour, 2000)
 }

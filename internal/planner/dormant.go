@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
@@ -51,7 +52,7 @@ func computeWakeTime(now int64, task *ledgerpb.Task) int64 {
 	if len(task.Reservation) > 0 && task.Spec.EarliestStart > now+dormantLead {
 		time, lead = min(time, task.Spec.EarliestStart), dormantLead
 	}
-	return roundDown(time, (time-now)/wakePrecisionDivisor) - lead
+	return estimates.RoundDown(time, (time-now)/wakePrecisionDivisor) - lead
 }
 
 // BeginLoad makes the observation of many tasks faster. The planner may only observe until EndLoad.
@@ -79,7 +80,7 @@ func (p *Planner) ListDormantObservers(tasks []*ledgerpb.Task) []func() {
 			}
 		}
 	}
-	return []func(){bindTasks(p.fleet.replaceTask), bindTasks(p.margins.replaceTask), bindTasks(func(_, task *ledgerpb.Task) {
+	return []func(){bindTasks(p.fleet.replaceTask), bindTasks(p.margins.ReplaceTask), bindTasks(func(_, task *ledgerpb.Task) {
 		p.replaceTenantUsage(nil, task)
 		p.backlog.dormant.addTask(p.state.Time(), task)
 	})}

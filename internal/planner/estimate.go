@@ -4,6 +4,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -48,11 +49,9 @@ func getWindowTolerance(decision *ledgerpb.Decision) int64 {
 	return max(minWindowTolerance, (decision.WindowStart-decision.DecidedAt)/4)
 }
 
-func toWatts(milliwatts int64) int64 { return timeline.DivideUp(milliwatts, 1000) }
-
 // computeRequest returns the size of the work that no reservation of a started task covers, or of all that a pending task has left.
 func computeRequest(task *ledgerpb.Task) fluid.Amount {
-	power, duration := toWatts(task.Spec.Power), computeWaitingWork(task)/task.Spec.Power
+	power, duration := estimates.ToWatts(task.Spec.Power), computeWaitingWork(task)/task.Spec.Power
 	return fluid.Amount{Power: power, Work: power * min(duration+lifecycle.ProfilePadding, maxPlanHorizon)}
 }
 
@@ -99,7 +98,7 @@ func (f *fleet) removeFromPlans(w *waiter) {
 
 // countArrival adds a new task, which competes in the given tier, to the inflows.
 func (f *fleet) countArrival(task *ledgerpb.Task, level tier) {
-	power := toWatts(task.Spec.Power)
+	power := estimates.ToWatts(task.Spec.Power)
 	request := fluid.Amount{Power: power, Work: power * min(task.Spec.Duration, maxPlanHorizon)}
 	if len(task.Spec.Platforms) == 0 || !task.Decision.WindowUnlikely {
 		f.all.plan.inflows[level].Add(task.SubmittedAt, request)
@@ -222,7 +221,7 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 		start = owner.findStart(&query, p.getQuotaWatts(task, owner))
 	case level.isDemoted() && p.tenants.totalWeight > owner.weight:
 		// The tenant gets its share in the tier of the task's priority, and anything beyond in this one.
-		start = owner.findStart(&query, toWatts(p.computeShare(owner, owner, minSharePercent)))
+		start = owner.findStart(&query, estimates.ToWatts(p.computeShare(owner, owner, minSharePercent)))
 		if start != Never {
 			start = max(start, p.fleet.findStart(&query, getTier(ledger.GetPriorityRank(task.Spec))))
 		}
@@ -237,7 +236,24 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 func (p *Planner) getQuotaWatts(task *ledgerpb.Task, owner *tenant) int64 {
 	share := owner.quota.Share[ledger.QuotaPower]
 	if cause, _ := p.checkQuota(task, owner); cause.Resource == umbrav1.Resource_RESOURCE_POWER && share != ledger.UnlimitedQuota {
-		return toWatts(max(1, share))
+		return estimates.ToWatts(max(1, share))
 	}
 	return owner.reservationEnds.Power
+}
+
+// getSupply returns the pool's supply as of now. The first call for a platform reads its tasks.
+func (p *pool) getSupply(now int64) *fluid.Supply {
+	if p.plan.supply == nil {
+		p.plan.supply = &fluid.Supply{}
+		for _, cell := range p.members {
+			estimates.ReplaceSupplyLimits(nil, cell.Record, p.plan.supply)
+			for task := range cell.Tasks() {
+				if task.Cell == cell.name {
+					estimates.AddReservation(p.plan.supply, task, computeExpectedEnd(task), 1)
+				}
+			}
+		}
+	}
+	p.plan.supply.Advance(now)
+	return p.plan.supply
 }

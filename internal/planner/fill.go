@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -60,7 +61,7 @@ func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
 		return true
 	}
-	f := fill{planner: p, now: now, cell: cell, headroom: cell.trend.predictRamp(now, minRampLookahead)}
+	f := fill{planner: p, now: now, cell: cell, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
 	f.updateFreeLoad()
 	if f.pinnedSizes|f.sharedSizes == 0 {
 		return true

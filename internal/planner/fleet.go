@@ -8,8 +8,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/placement"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -46,7 +49,7 @@ type fleet struct {
 	// queuedWatts sums the power of the queued waiters, selected or not.
 	queuedWatts int64
 	// liveBySize counts the live tasks by the size class of their power.
-	liveBySize     [sizeClassCount]int
+	liveBySize     [estimates.SizeClassCount]int
 	placementBatch placementBatch
 	// sampleCount numbers the calls of sampleCells.
 	sampleCount uint64
@@ -59,7 +62,7 @@ type pool struct {
 	members []*cellEntry
 	// byFreeLoad holds the schedulable members.
 	byFreeLoad loadIndex
-	ratings    ratingSet
+	ratings    telemetry.RatingSet
 	queues     waitQueues
 	plan       poolPlan
 	// power and pinnedPower are a platform's terms of the fleet's power and of fleet.pinnedPowers.
@@ -78,14 +81,14 @@ type cellEntry struct {
 	validUntil    int64
 	isSchedulable bool
 	isCordoned    bool
-	positions     [levelCount]position
+	positions     placement.Positions
 	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.
 	nextVisitAt int64
 	isRemoved   bool
 	// countedLimit is the cell's term of fleet.capacity.
 	countedLimit  timeline.Load
 	criticalPower int64
-	// unobservedRiseAt is the result of findUnobservedRise.
+	// unobservedRiseAt is the result of telemetry.FindUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
@@ -98,9 +101,14 @@ type cellEntry struct {
 	sweptAt int64
 	// sampledAt is the last call of sampleCells that visited the cell.
 	sampledAt uint64
-	trend     limitTrend
+	trend     estimates.LimitTrend
 	rating    timeline.Load
 }
+
+// GetPositions implements placement.Member.
+func (c *cellEntry) GetPositions() *placement.Positions { return &c.positions }
+
+type loadIndex = placement.LoadIndex[*cellEntry]
 
 // taskFields are the fields of a cellEntry that each start and exit uses. They fit in one cache line.
 type taskFields struct {
@@ -114,7 +122,7 @@ type taskFields struct {
 
 func newFleet() fleet {
 	return fleet{
-		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
+		all:          &pool{byFreeLoad: loadIndex{Level: placement.FleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
 		platforms:    map[string]*pool{},
 		pinnedPowers: map[string]int64{},
 	}
@@ -123,7 +131,7 @@ func newFleet() fleet {
 func (f *fleet) getOrAddPlatform(name string) *pool {
 	platform := f.platforms[name]
 	if platform == nil {
-		platform = &pool{byFreeLoad: loadIndex{level: platformLevel}, pinnedPower: f.pinnedPowers[name]}
+		platform = &pool{byFreeLoad: loadIndex{Level: placement.PlatformLevel}, pinnedPower: f.pinnedPowers[name]}
 		f.platforms[name] = platform
 		if platform.pinnedPower > 0 {
 			f.addedPlatforms = append(f.addedPlatforms, name)
@@ -148,19 +156,19 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if record.Agent.GetBootId() != old.GetAgent().GetBootId() || lifecycle.HasAvailabilityChanged(old, record) {
 		f.engines.expiresAt = 0
 	}
-	f.setRating(entry, computeRating(record))
+	f.setRating(entry, telemetry.ComputeRating(record))
 	if old == nil {
-		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
+		f.all.ratings.LastAddedAt, entry.platform.ratings.LastAddedAt = now, now
 	}
 	entry.nextFillAt = 0
 	entry.isCordoned = record.Cordoned
 	entry.isSchedulable = ledger.IsSchedulable(record)
-	entry.validUntil = getValidity(record)
+	entry.validUntil = telemetry.GetValidity(record)
 	entry.heatLimit, entry.transferHeat = record.Telemetry.GetHeatLimit(), record.Telemetry.GetTransferHeat()
 	entry.nextLimitAt = 0
-	entry.unobservedRiseAt = findUnobservedRise(record)
-	entry.trend.observeCell(now, old, record)
-	replaceSupplyLimits(old, record, f.all.plan.supply, entry.platform.plan.supply)
+	entry.unobservedRiseAt = telemetry.FindUnobservedRise(record)
+	entry.trend.ObserveCell(now, old, record)
+	estimates.ReplaceSupplyLimits(old, record, f.all.plan.supply, entry.platform.plan.supply)
 	if entry.isSchedulable && !entry.isCordoned {
 		f.countLimit(entry, cell.Timeline.At(now).Limit)
 	}
@@ -172,13 +180,13 @@ func (f *fleet) removeCell(old *ledgerpb.Cell) {
 	entry := f.cells.Get(name)
 	f.cells.Delete(name)
 	f.engines.expiresAt = 0
-	replaceSupplyLimits(old, nil, f.all.plan.supply, entry.platform.plan.supply)
+	estimates.ReplaceSupplyLimits(old, nil, f.all.plan.supply, entry.platform.plan.supply)
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
 	entry.nextVisitAt = Never
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
-		pool.byFreeLoad.remove(entry)
+		pool.byFreeLoad.Remove(entry)
 	}
 	f.setRating(entry, timeline.Load{})
 }
@@ -223,13 +231,13 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if task == nil {
 		return
 	}
-	f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign)
+	f.liveBySize[estimates.GetSizeClass(task.Spec.Power)] += int(sign)
 	if task.Cell == "" {
 		return
 	}
 	cell := f.cells.Get(task.Cell)
-	addReservation(f.all.plan.supply, task, sign)
-	addReservation(cell.platform.plan.supply, task, sign)
+	estimates.AddReservation(f.all.plan.supply, task, computeExpectedEnd(task), sign)
+	estimates.AddReservation(cell.platform.plan.supply, task, computeExpectedEnd(task), sign)
 	cell.obligations.countTask(task, sign)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power
@@ -267,7 +275,7 @@ func (f *fleet) prefetchCells(cells []*cellEntry, index, stepCount int) {
 	}
 	for _, cell := range cells {
 		prefetch.Struct(cell.Cell)
-		prefetch.Struct(&cell.platform.byFreeLoad.level)
+		prefetch.Struct(&cell.platform.byFreeLoad.Level)
 		prefetch.Struct(&cell.platform.queues.count)
 	}
 	for _, cell := range cells {
@@ -291,19 +299,19 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	if !cell.isSchedulable || cell.isCordoned {
 		f.countLimit(cell, timeline.Load{})
 		cell.rankTolerance = 0
-		f.all.byFreeLoad.remove(cell)
-		cell.platform.byFreeLoad.remove(cell)
+		f.all.byFreeLoad.Remove(cell)
+		cell.platform.byFreeLoad.Remove(cell)
 		return
 	}
 	f.countLimit(cell, cell.Timeline.At(now).Limit)
-	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.trend.predictRamp(now, rampLookahead))
+	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.trend.PredictRamp(now, estimates.RampLookahead))
 	key := min(free.Power, free.Heat)
 	if vacancy := cell.GetVacancy(); vacancy.Get(timeline.Slots) <= 0 {
 		key = 0
 	}
-	cell.rankTolerance = key / bucketsPerOctave
-	f.all.byFreeLoad.put(cell, key)
-	cell.platform.byFreeLoad.put(cell, key)
+	cell.rankTolerance = key / placement.BucketsPerOctave
+	f.all.byFreeLoad.Put(cell, key)
+	cell.platform.byFreeLoad.Put(cell, key)
 }
 
 // countLimit makes limit the cell's term of the totals.
@@ -323,11 +331,11 @@ func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
 
 // getLargeSizeClass returns the lowest size class whose tasks need more than a quarter of the median cell.
 func (f *fleet) getLargeSizeClass() int {
-	return min(getSizeClass(f.all.ratings.getMedianPower()/4)+1, sizeClassCount)
+	return min(estimates.GetSizeClass(f.all.ratings.GetMedianPower()/4)+1, estimates.SizeClassCount)
 }
 
 func (f *fleet) isLarge(spec *ledgerpb.Spec) bool {
-	return getSizeClass(spec.Power) >= f.getLargeSizeClass()
+	return estimates.GetSizeClass(spec.Power) >= f.getLargeSizeClass()
 }
 
 // hasLargeTasks reports whether large tasks request about minLargePercent or more of the live tasks' power.
@@ -354,4 +362,27 @@ func (f *fleet) listPools(spec *ledgerpb.Spec, pools []*pool) []*pool {
 		}
 	}
 	return pools
+}
+
+func (f *fleet) setRating(cell *cellEntry, rating timeline.Load) {
+	if rating == cell.rating {
+		return
+	}
+	for _, pool := range []*pool{f.all, cell.platform} {
+		pool.ratings.Add(cell.rating, -1)
+		pool.ratings.Add(rating, 1)
+	}
+	cell.rating = rating
+}
+
+// getBestRating returns the most that any one cell which spec allows can provide of each resource, or zero if there is no such cell.
+func (f *fleet) getBestRating(now int64, spec *ledgerpb.Spec) (best timeline.Load) {
+	if len(spec.Platforms) == 0 {
+		return f.all.ratings.GetBest(now)
+	}
+	var buffer [4]*pool
+	for _, pool := range f.listPools(spec, buffer[:0]) {
+		best = best.Max(pool.ratings.GetBest(now))
+	}
+	return best
 }

@@ -26,7 +26,8 @@ func TestExitsKeepTheRankWithinItsTolerance(t *testing.T) {
 		if cell.TaskCount() < minBusyTasks {
 			maxLag = 0
 		}
-		if lag := getLoadBucket(cell.Timeline.At(s.now).Free()) - int(cell.positions[fleetLevel].bucket); lag < 0 || lag > maxLag {
+		bucket, _ := cell.positions.FindBucket()
+		if lag := getLoadBucket(cell.Timeline.At(s.now).Free()) - bucket; lag < 0 || lag > maxLag {
 			t.Fatalf("with %d tasks the rank is %d buckets low, expected at most %d", cell.TaskCount(), lag, maxLag)
 		}
 	}

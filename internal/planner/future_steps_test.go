@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func TestObservedCutHoldsIfTheForecastHasOnlyFutureSteps(t *testing.T) {
@@ -18,7 +19,7 @@ func TestObservedCutHoldsIfTheForecastHasOnlyFutureSteps(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 1, 1)
 			s.submitMany("task", 5, 200, 10*minute, hour, withMinPower(50))
-			for elapsed := int64(0); elapsed < 4*limitPromiseTime; elapsed += sampleInterval {
+			for elapsed := int64(0); elapsed < 4*telemetry.LimitPromiseTime; elapsed += sampleInterval {
 				switch elapsed % second {
 				case 0:
 					var forecast []*pb.LimitStep
@@ -31,7 +32,7 @@ func TestObservedCutHoldsIfTheForecastHasOnlyFutureSteps(t *testing.T) {
 				case 700: // A step has begun, and the next publication is not yet due.
 					s.submit(fmt.Sprint("task-at-", elapsed), 200, 10*minute, hour, withMinPower(50))
 				}
-				limit := findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power / watt
+				limit := telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power / watt
 				if power := s.sumPower("task"); elapsed >= second && (power > usableWatts || limit > observedWatts) {
 					t.Fatalf("%d ms after the cut: reserved power = %d W and limit = %d W, expected at most %d and %d", elapsed, power, limit, usableWatts, observedWatts)
 				}
@@ -47,7 +48,7 @@ func TestPostponedRiseRemainsInAForecastOfFutureSteps(t *testing.T) {
 		s.publish("p0-c0", 1300, s.newStep(second, 2000))
 		s.advance(second)
 		s.publish("p0-c0", 1300, s.newStep(delay, 2000))
-		expectEqual(t, "limit after the rise", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now+max(delay, limitPromiseTime)).Power, 2000*watt)
+		expectEqual(t, "limit after the rise", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, s.now+max(delay, telemetry.LimitPromiseTime)).Power, 2000*watt)
 	}
 }
 
@@ -62,8 +63,8 @@ func TestForecastFallDoesNotLiftACutAfterTheBegunStepWasOmitted(t *testing.T) {
 		}
 		s.publish("p0-c0", observedWatts, forecast...)
 		limits := s.state.Cell("p0-c0").Record.Limits
-		expectEqual(t, "limit after the fall", findLimit(limits, forecast[0].Start).Power, min(observedWatts, 1300)*watt)
-		expectEqual(t, "limit after the rise", findLimit(limits, forecast[1].Start).Power, 2000*watt)
+		expectEqual(t, "limit after the fall", telemetry.FindLimit(limits, forecast[0].Start).Power, min(observedWatts, 1300)*watt)
+		expectEqual(t, "limit after the rise", telemetry.FindLimit(limits, forecast[1].Start).Power, 2000*watt)
 		s.advance(second)
 	}
 }
@@ -74,7 +75,7 @@ func TestLowerObservationDoesNotPostponeAnImminentRise(t *testing.T) {
 	s.publish("p0-c0", 1300, rise)
 	s.advance(second)
 	s.publish("p0-c0", 1299, rise)
-	expectEqual(t, "limit after the rise", findLimit(s.state.Cell("p0-c0").Record.Limits, rise.Start).Power, 2000*watt)
+	expectEqual(t, "limit after the rise", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, rise.Start).Power, 2000*watt)
 }
 
 func TestCutOutlastsAStepThatBeginsWhileItsPublicationIsInTransit(t *testing.T) {
@@ -85,5 +86,5 @@ func TestCutOutlastsAStepThatBeginsWhileItsPublicationIsInTransit(t *testing.T) 
 		s.advance(second)
 	}
 	s.publish("p0-c0", 600, forecast[1])
-	expectEqual(t, "limit after the second fall", findLimit(s.state.Cell("p0-c0").Record.Limits, forecast[1].Start).Power, 600*watt)
+	expectEqual(t, "limit after the second fall", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, forecast[1].Start).Power, 600*watt)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 // measureThreadTime returns the CPU time of run, which other processes and steps of the clock do not lengthen.
@@ -72,7 +73,7 @@ func TestCutOfMillionsOfJobsTakesFiveSeconds(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submitMany("job", jobCount, 3, hour, 2*hour)
 	var err error
-	if cellTime := measureThreadTime(t, func() { s.planner.Execute(s.now, s.newFleetCut(100)) }); cellCount*cellTime > limitPromiseTime*time.Millisecond {
+	if cellTime := measureThreadTime(t, func() { s.planner.Execute(s.now, s.newFleetCut(100)) }); cellCount*cellTime > telemetry.LimitPromiseTime*time.Millisecond {
 		err = fmt.Errorf("the cut of one of %d cells takes %v", cellCount, cellTime)
 	}
 	require.ExpectedFailure(t, "cut-of-many-jobs", err)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func TestCutAndSheddingAreOneTransactionAndSpareCriticalWork(t *testing.T) {
@@ -50,7 +52,7 @@ func TestLimitBelowSafetyShareSuspendsAllUntilRestoredWithHysteresis(t *testing.
 	expectEqual(t, "epoch of the job that cannot be suspended", s.tasks["continuous"].Epoch, 2)
 	s.advance(second)
 	s.publish("p0-c0", 2000)
-	s.advance(restoreDelay - second - 1)
+	s.advance(estimates.RestoreDelay - second - 1)
 	expectEqual(t, "power before the delay", s.sumPower(""), 0)
 	s.advance(1)
 	expectEqual(t, "power after the delay", s.sumPower(""), 1000)
@@ -103,7 +105,7 @@ func TestLedgerHasPublishedLimitsDuringOscillation(t *testing.T) {
 	for _, powerWatts := range []int64{1300, 2000, 1300, 2000, 700, 2000} {
 		s.publish("p0-c0", powerWatts)
 		for _, delay := range []int64{0, hour} {
-			expectEqual(t, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now+delay).Power, powerWatts*watt)
+			expectEqual(t, "power limit", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, s.now+delay).Power, powerWatts*watt)
 		}
 		s.advance(second)
 	}
@@ -204,7 +206,7 @@ func TestObservationBelowForecastIsCutUnlessItPrecedesTheStep(t *testing.T) {
 	s.advance(10*second + 5)
 	s.publish("p0-c0", 200, rise)
 	expectEqual(t, "power after a publication that was in transit", s.sumPower("a"), 1000)
-	s.advance(maxObservationAge)
+	s.advance(telemetry.MaxObservationAge)
 	s.publish("p0-c0", 200, rise)
 	expectEqual(t, "power after a later publication", s.sumPower("a"), 0)
 }

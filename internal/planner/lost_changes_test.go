@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 // loseCommands executes commands and reverts them. It returns what the first of restoredCells would have kept of them.
@@ -182,7 +183,7 @@ func TestForecastAfterTheBackupSurvivesARestore(t *testing.T) {
 
 		s.finishRestoreWith(inventory)
 
-		expectEqual(t, "power limit", findLimit(s.state.Cell(restoredCells[0]).Record.Limits, cutTime).Power, expected)
+		expectEqual(t, "power limit", telemetry.FindLimit(s.state.Cell(restoredCells[0]).Record.Limits, cutTime).Power, expected)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -173,12 +174,12 @@ func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedenc
 		return nil
 	}
 	isInterrupted := task.StartedAt != 0
-	isTooSmall := getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses && !p.costRate.isIdle()
+	isTooSmall := estimates.GetSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses && !p.costRate.isIdle()
 	if !hasPrecedence && (!isUrgent || !isInterrupted && (isTooSmall || rank < ledger.RankExcess && !p.isBacklogShortFor(s.now, rank))) {
 		return nil
 	}
 	plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel)
-	if plan == nil && isUrgent && (rank >= ledger.RankExcess || isInterrupted) && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
+	if plan == nil && isUrgent && (rank >= ledger.RankExcess || isInterrupted) && estimates.GetSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
 		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByRelocation)
 	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func TestObservedCutHoldsDuringAForecastRamp(t *testing.T) {
@@ -76,8 +77,8 @@ func TestLowObservationOnlyPostponesAnImminentRise(t *testing.T) {
 	s.publish("p0-c0", 1299, s.newStep(-second, 1300), s.newStep(2*second, 2000), s.newStep(hour, 1300))
 
 	budget := &s.state.Cell("p0-c0").Timeline
-	expectEqual(t, "limits before and at limitPromiseTime",
-		[2]int64{budget.At(s.now + limitPromiseTime - 1).Limit.Power, budget.At(s.now + limitPromiseTime).Limit.Power}, [2]int64{1099 * watt, 1800 * watt})
+	expectEqual(t, "limits before and at telemetry.LimitPromiseTime",
+		[2]int64{budget.At(s.now + telemetry.LimitPromiseTime - 1).Limit.Power, budget.At(s.now + telemetry.LimitPromiseTime).Limit.Power}, [2]int64{1099 * watt, 1800 * watt})
 }
 
 func TestLowReadingDoesNotDropAnImminentRise(t *testing.T) {

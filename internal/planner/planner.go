@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/cancellation"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
@@ -48,7 +49,7 @@ type Planner struct {
 	shortfalls    quota.Shortfalls
 	lastTickTime  int64
 	backlog       backlog
-	margins       margins
+	margins       estimates.Margins
 	maintenance   maintenanceIndex
 	relocations   relocations
 	// revocableCount counts the instances for which ledger.IsRevocable holds.
@@ -80,7 +81,7 @@ type scratch struct {
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
+	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: estimates.NewMargins()}
 	p.committer = commit.NewCommitter(state, p.completeTransaction, p.Observe)
 	p.replicas = replication.NewManager(state, p.committer, p)
 	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)
@@ -160,7 +161,7 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 		return
 	}
 	p.fleet.replaceTask(old, task)
-	p.margins.replaceTask(old, task)
+	p.margins.ReplaceTask(old, task)
 	if old != nil && ledger.IsRevocable(old) {
 		p.revocableCount--
 	}

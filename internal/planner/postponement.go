@@ -15,7 +15,7 @@ import (
 func (c *cellPlan) postponeTasks(group []*preemptionCandidate) {
 	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return candidate.isRunning },
 		func(candidate *preemptionCandidate) {
-			c.refitCandidate(candidate, c.planner.margins.computeFinishMargin(candidate.task))
+			c.refitCandidate(candidate, c.planner.margins.ComputeFinishMargin(candidate.task))
 		})
 	if len(c.incoming) > 0 {
 		c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool {
@@ -63,7 +63,7 @@ func (c *cellPlan) refitCandidate(candidate *preemptionCandidate, finishMargin i
 // interruptCandidate suspends a running candidate at the start of its first overcommit, for as long as it can make up after its end.
 func (c *cellPlan) interruptCandidate(candidate *preemptionCandidate) {
 	p := c.planner
-	demand := c.newCandidateDemand(candidate, p.margins.computeFinishMargin(candidate.task))
+	demand := c.newCandidateDemand(candidate, p.margins.ComputeFinishMargin(candidate.task))
 	demand.Start = getEnd(candidate.profile)
 	if demand.End-demand.Start < minRun {
 		return

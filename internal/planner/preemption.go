@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -45,7 +46,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 		relocatedPower = task.Spec.Power / minRelocationRatio
 	}
 	p.fleet.sampleCells(now, task, sampleCount, false, func(cell *cellEntry) bool {
-		fall := cell.trend.predictRamp(now, rampLookahead)
+		fall := cell.trend.PredictRamp(now, estimates.RampLookahead)
 		if cell.name == task.Cell && ledger.IsStarted(task) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
 			return false
 		}

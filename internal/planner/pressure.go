@@ -1,5 +1,7 @@
 package planner
 
+import "github.com/kobalt-orbital/umbra/internal/planner/estimates"
+
 // Pressure summarizes a shard for the servers that choose where a task overflows. journal/sharding.md has the figures.
 type Pressure struct {
 	// Permille is the power of the queued tasks, less the free power, in thousandths of the limits.
@@ -34,12 +36,12 @@ func (p *Planner) MeasurePressure(now int64) Pressure {
 	for index := 0; index < len(members); index += len(members)/maxPressureCells | 1 {
 		if cell := members[index]; cell.isSchedulable && !cell.isCordoned {
 			step := cell.Timeline.At(now)
-			limitWatts += toWatts(step.Limit.Power)
-			freeWatts += toWatts(max(0, min(step.Free().Power, step.Free().Heat)))
+			limitWatts += estimates.ToWatts(step.Limit.Power)
+			freeWatts += estimates.ToWatts(max(0, min(step.Free().Power, step.Free().Heat)))
 			result.MaxCellPower = max(result.MaxCellPower, step.Limit.Power)
 		}
 	}
-	result.Permille = 1000*f.queuedWatts/max(1, toWatts(f.capacity.Power)) - 1000*freeWatts/max(1, limitWatts)
+	result.Permille = 1000*f.queuedWatts/max(1, estimates.ToWatts(f.capacity.Power)) - 1000*freeWatts/max(1, limitWatts)
 	f.pressure = cachedPressure{result, now / pressureLifetime}
 	return result
 }

@@ -172,9 +172,7 @@ func describeIndexes(p *Planner) string {
 			lines = append(lines, fmt.Sprint("quota holders ", name, owner.quotaHolders.Items()))
 		}
 	}
-	for key, counts := range p.margins.exitBatchSizes {
-		lines = append(lines, fmt.Sprint("burst ", key, *counts))
-	}
+	lines = append(lines, p.margins.DescribeExitBatches()...)
 	queuedCount, requested := 0, fluid.Amount{}
 	for id, w := range p.backlog.waiters {
 		lines = append(lines, fmt.Sprint("waiter ", id, w.minPower, w.minHeat, w.work, w.end, w.rank, w.request, w.deadlineTimer.getKey() == Never))
@@ -206,41 +204,6 @@ func TestEqualCommandsGiveEqualRecords(t *testing.T) {
 	for requestID, task := range first.tasks {
 		if !proto.Equal(task, second.tasks[requestID]) {
 			t.Fatalf("second run = %v, expected %v", second.tasks[requestID], task)
-		}
-	}
-}
-
-func TestLoadIndexMatchesLinearScan(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	var index loadIndex
-	cells, keys := make([]*cellEntry, 40), map[*cellEntry]int64{}
-	for position := range cells {
-		cells[position] = &cellEntry{}
-	}
-	for range 20_000 {
-		if cell := cells[random.IntN(len(cells))]; random.IntN(3) == 0 {
-			delete(keys, cell)
-			index.remove(cell)
-		} else {
-			keys[cell] = random.Int64N(1 << random.IntN(30))
-			index.put(cell, keys[cell])
-		}
-		from := random.IntN(bucketCount)
-		next, previous := bucketCount, -1
-		for cell, key := range keys {
-			bucket := getBucket(key)
-			if bucket >= from {
-				next = min(next, bucket)
-			}
-			if bucket <= from {
-				previous = max(previous, bucket)
-			}
-			if !slices.Contains(index.buckets[bucket], cell) || getBucket(key+1024) < bucket {
-				t.Fatalf("cell with load %d is not in bucket %d, or buckets are not monotonic", key, bucket)
-			}
-		}
-		if index.findNext(from) != next || index.findPrevious(from) != previous {
-			t.Fatalf("buckets around %d = %d and %d, expected %d and %d", from, index.findPrevious(from), index.findNext(from), previous, next)
 		}
 	}
 }

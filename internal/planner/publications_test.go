@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func (s *testShard) expectLimit(time, expectedWatts int64) {
 	s.Helper()
-	expectEqual(s, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, time).Power, expectedWatts*watt)
+	expectEqual(s, "power limit", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, time).Power, expectedWatts*watt)
 }
 
 func TestEntryWithAWrongPlatformOnlyLowersTheLimitsOfItsPublisher(t *testing.T) {
@@ -54,7 +55,7 @@ func TestRiseThatWasJustLoweredWaitsForAnObservation(t *testing.T) {
 
 	s.publish("p0-c0", 1300, s.newStep(3*second, 1990))
 	s.expectLimit(riseTime, 1300)
-	s.expectLimit(s.now+limitPromiseTime, 1990)
+	s.expectLimit(s.now+telemetry.LimitPromiseTime, 1990)
 
 	s.advance(3 * second)
 	s.publish("p0-c0", 1970)

@@ -2,22 +2,17 @@ package planner
 
 import (
 	"maps"
-	"math/bits"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
-
-// sizeClassCount covers powers from 1 W to 32 kW, in powers of two.
-const sizeClassCount = 16
-
-func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
 
 // tier is the precedence of a waiter, the highest first. The queued tiers are the classes in reverse.
 type tier int8
@@ -52,8 +47,8 @@ type waitQueues struct {
 	standardCount, largeStandardCount int
 	// occupied has a bit for each queue of a row that is not empty.
 	occupied [2 * queuedTierCount]uint64
-	sizes    [sizeClassCount]sizeSummary
-	rows     [2 * queuedTierCount]*[sizeClassCount]waiterList
+	sizes    [estimates.SizeClassCount]sizeSummary
+	rows     [2 * queuedTierCount]*[estimates.SizeClassCount]waiterList
 }
 
 // sizeSummary bounds the lowest loads of a pool's waiters in one size class from below, until none is left.
@@ -64,7 +59,7 @@ func (q *waitQueues) findFittingSizes(free timeline.Load) (mask uint64) {
 	if q.count == 0 || free.Power <= 0 {
 		return 0
 	}
-	for sizeClass, size := range q.sizes[:getSizeClass(free.Power)+1] {
+	for sizeClass, size := range q.sizes[:estimates.GetSizeClass(free.Power)+1] {
 		if size.count > 0 && size.minPower <= free.Power && size.minHeat <= max(0, free.Heat) {
 			mask |= 1 << sizeClass
 		}
@@ -91,7 +86,7 @@ func (w *waiter) getRow() int {
 func (q *waitQueues) add(entry *listEntry, w *waiter) {
 	row := w.getRow()
 	if q.rows[row] == nil {
-		q.rows[row] = new([sizeClassCount]waiterList)
+		q.rows[row] = new([estimates.SizeClassCount]waiterList)
 	}
 	q.rows[row][w.sizeClass].insert(entry, w, w.rank)
 	q.occupied[row] |= 1 << w.sizeClass
@@ -132,14 +127,14 @@ func (q *waitQueues) remove(entry *listEntry) {
 func computeRank(task *ledgerpb.Task) int64 {
 	rank, decision := computeUrgencyRank(task), task.Decision
 	if wait := decision.WindowStart - decision.DecidedAt; 0 < wait && wait <= promptWait && !decision.WindowReserved && !decision.WindowUnlikely {
-		return min(rank, roundDown(decision.WindowStart, promptWait/4))
+		return min(rank, estimates.RoundDown(decision.WindowStart, promptWait/4))
 	}
 	return rank
 }
 
 // computeUrgencyRank returns a key that puts the least slack first.
 func computeUrgencyRank(task *ledgerpb.Task) int64 {
-	rank := roundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
+	rank := estimates.RoundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
 	if ledger.IsStarted(task) || preemption.IsDisplaced(task) {
 		return rank - displacedRankLead
 	}

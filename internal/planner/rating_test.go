@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func TestUnratedOrOutlyingCellDoesNotChangeWhichTasksAreLarge(t *testing.T) {
@@ -22,7 +23,7 @@ func TestUnratedCellDelaysARejectionForABoundedTime(t *testing.T) {
 	s.submit("early", 5000, minute, hour)
 	s.expectStatus("early", pb.Status_STATUS_PENDING)
 
-	s.advance(ratingTimeout)
+	s.advance(telemetry.RatingTimeout)
 	s.submit("late", 5000, minute, hour)
 
 	s.expectDecision("early", rejected, "EXCEEDS_CELL_CAPACITY")

@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/placement"
 )
 
 // relocations decides whether the fleet can absorb more relocated jobs.
@@ -37,8 +38,8 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 	index, jobPower := &p.fleet.all.byFreeLoad, incoming.Spec.Power/minRelocationRatio
 	// One of the cells with free load may be the one that incoming takes.
 	cellCount := -1
-	for bucket := index.findNext(getBucket(jobPower) + 1); bucket < bucketCount; bucket = index.findNext(bucket + 1) {
-		cellCount += len(index.buckets[bucket])
+	for bucket := index.FindNext(placement.GetBucket(jobPower) + 1); bucket < placement.BucketCount; bucket = index.FindNext(bucket + 1) {
+		cellCount += len(index.ListCells(bucket))
 	}
 	return int64(max(0, cellCount))*jobPower + p.relocations.lastFreedPower
 }
@@ -50,7 +51,7 @@ func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0 {
 		return false
 	}
-	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
-	return now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < expiry &&
+	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.ComputeFinishMargin(task))
+	return now+minRelocationSlack+p.margins.EstimateHandoffTime(spec) < expiry &&
 		p.replicas.EstimateTransferTime(task.Cell, ledger.EstimateStateBytes(task)+ledger.SumInputBytes(spec)) <= maxRelocationWireTime
 }

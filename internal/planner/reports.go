@@ -117,7 +117,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal := p.replicas.AcceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
 		return commit.Refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
 	}
-	p.margins.observeExit(now, old, report)
+	p.margins.ObserveExit(now, old, report)
 	p.relocations.observeExit(now, old.Spec.Power)
 	lifecycle.FinishTask(now, task, status)
 	if report.ExitedAt > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -22,11 +23,11 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	}
 	p.repeatLostPublication(now, cell.Record, inventory.PreviousRecord)
 	if inventory.SensedLimit != nil {
-		telemetry, limits := cell.Record.Telemetry, cell.Record.Limits
-		sensed := timeline.Load{Power: inventory.SensedLimit.Power + telemetry.GetSafetyPower(), Heat: inventory.SensedLimit.Heat + telemetry.GetSafetyHeat()}
+		limits := cell.Record.Limits
+		sensed := ledger.GetPlatformLoad(cell.Record).Plus(timeline.Load{Power: inventory.SensedLimit.Power, Heat: inventory.SensedLimit.Heat})
 		// The publisher does not repeat a cut that the lost part has acknowledged.
-		if !findLimit(limits, now).FitsIn(sensed) {
-			if err := p.commitLimits(now, cell, replaceLimits(cell.Record, capLimits(limits, sensed))); err != nil {
+		if !telemetry.FindLimit(limits, now).FitsIn(sensed) {
+			if err := p.commitLimits(now, cell, telemetry.ReplaceLimits(cell.Record, telemetry.CapLimits(limits, sensed))); err != nil {
 				return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 func TestRetiredCellReturnsWithItsLastPublication(t *testing.T) {
@@ -19,5 +20,5 @@ func TestRetiredCellReturnsWithItsLastPublication(t *testing.T) {
 	expectEqual(t, "cells", s.state.CellCount(), 1)
 
 	s.register("p0-c0", agent)
-	expectEqual(t, "limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power, 1300*watt)
+	expectEqual(t, "limit", telemetry.FindLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power, 1300*watt)
 }

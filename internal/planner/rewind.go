@@ -6,12 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 // RewindTime sets the ledger's time back to now, and reports whether it has. Every reservation was
@@ -54,24 +53,10 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	return task
 }
 
-// addLowestPastStep returns telemetry with what rewindCell needs of the steps of forecast that have ended by now.
-func addLowestPastStep(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
-	power, heat := telemetry.PowerLimit, telemetry.HeatLimit
-	for index := 1; index < len(forecast) && forecast[index].Start <= now; index++ {
-		power, heat = min(power, forecast[index-1].Power), min(heat, forecast[index-1].Heat)
-	}
-	if power == telemetry.PowerLimit && heat == telemetry.HeatLimit {
-		return telemetry
-	}
-	telemetry = proto.CloneOf(telemetry)
-	telemetry.LowestPastStep = &ledgerpb.LimitStep{Power: power, Heat: heat}
-	return telemetry
-}
-
 // rewindCell returns a copy of old whose limits hold at now. The forecast up to wrongTime
 // was discarded, so the lowest known limit applies until the next publication.
 func rewindCell(wrongTime, now int64, old *ledgerpb.Cell) *ledgerpb.Cell {
-	record := replaceLimits(old, nil)
+	record := telemetry.ReplaceLimits(old, nil)
 	if len(old.Limits) > 0 {
 		first := cmp.Or(old.Telemetry.GetLowestPastStep(), old.Limits[0])
 		lowest := &ledgerpb.LimitStep{Start: now, Power: first.Power, Heat: first.Heat}

@@ -1,6 +1,10 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
+)
 
 func TestForecastCutThatIsPublishedDuringAClockErrorSurvivesTheCorrection(t *testing.T) {
 	s := newTestShard(t, 1, 1)
@@ -10,7 +14,7 @@ func TestForecastCutThatIsPublishedDuringAClockErrorSurvivesTheCorrection(t *tes
 
 	record := rewindCell(s.now, trueTime, s.state.Cell("p0-c0").Record)
 
-	if limit := findLimit(record.Limits, cut.Start); limit.Power > cut.Power {
+	if limit := telemetry.FindLimit(record.Limits, cut.Start); limit.Power > cut.Power {
 		t.Errorf("the limit at the cut is %d mW, expected at most %d", limit.Power, cut.Power)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 )
 
 func TestForecastRiseBindsOnlyIfItIsObservedInTime(t *testing.T) {
@@ -29,7 +30,7 @@ func TestForecastRiseBindsOnlyIfItIsObservedInTime(t *testing.T) {
 
 			expectEqual(t, "power after the timeout", s.sumPower("task"), test.expectedPower)
 			s.publish("p0-c0", 2000)
-			s.advance(restoreDelay)
+			s.advance(estimates.RestoreDelay)
 			expectEqual(t, "power after an observation", s.sumPower("task"), 1600)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/placement"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -64,7 +65,7 @@ func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow 
 		}
 		if len(pool.members) <= count {
 			s.remaining = count
-		} else if isForNow && pool.byFreeLoad.findNext(getLoadBucket(lifecycle.GetLoad(spec))+1) == bucketCount {
+		} else if isForNow && pool.byFreeLoad.FindNext(getLoadBucket(lifecycle.GetLoad(spec))+1) == placement.BucketCount {
 			continue
 		}
 		if s.visitSome(pool.members, s.remaining, visit) {
@@ -91,14 +92,14 @@ func (f *fleet) newSampler(now int64, task *ledgerpb.Task) sampler {
 	return sampler{fleet: f, seed: int(replication.HashID(task.Id + replication.HashID(uint64(now))))}
 }
 
-func getLoadBucket(load timeline.Load) int { return getBucket(min(load.Power, load.Heat)) }
+func getLoadBucket(load timeline.Load) int { return placement.GetBucket(min(load.Power, load.Heat)) }
 
 // visitFullest visits about count cells, two from each bucket from lowestBucket upward.
 func (s *sampler) visitFullest(index *loadIndex, lowestBucket, count int, visit func(*cellEntry) bool) bool {
 	visitUnlessFull := func(cell *cellEntry) bool { return cell.TaskCount() < maxPackedTasks && visit(cell) }
 	end := s.remaining - count
-	for bucket := index.findNext(lowestBucket); bucket < bucketCount && s.remaining > end; bucket = index.findNext(bucket + 1) {
-		if s.visitSome(index.buckets[bucket], 2, visitUnlessFull) {
+	for bucket := index.FindNext(lowestBucket); bucket < placement.BucketCount && s.remaining > end; bucket = index.FindNext(bucket + 1) {
+		if s.visitSome(index.ListCells(bucket), 2, visitUnlessFull) {
 			return true
 		}
 	}
@@ -107,12 +108,12 @@ func (s *sampler) visitFullest(index *loadIndex, lowestBucket, count int, visit 
 
 // visitEmptiest visits up to count cells from the highest buckets down to lowestBucket, and at least one.
 func (s *sampler) visitEmptiest(index *loadIndex, lowestBucket, count int, visit func(*cellEntry) bool) bool {
-	end, highest := s.remaining-count, index.findPrevious(bucketCount-1)
+	end, highest := s.remaining-count, index.FindPrevious(placement.BucketCount-1)
 	if highest < lowestBucket {
 		end, lowestBucket = s.remaining-1, max(0, highest)
 	}
-	for bucket := highest; bucket >= lowestBucket && s.remaining > end; bucket = index.findPrevious(bucket - 1) {
-		if s.visitSome(index.buckets[bucket], s.remaining-end, visit) {
+	for bucket := highest; bucket >= lowestBucket && s.remaining > end; bucket = index.FindPrevious(bucket - 1) {
+		if s.visitSome(index.ListCells(bucket), s.remaining-end, visit) {
 			return true
 		}
 	}
@@ -133,7 +134,7 @@ func (s *sampler) visitSome(cells []*cellEntry, count int, visit func(*cellEntry
 			prefetchProbes(chunk)
 		}
 		cell := getCell(position)
-		if cell.sampledAt != s.fleet.sampleCount && cell.positions[fleetLevel].isPresent {
+		if _, isIndexed := cell.positions.FindBucket(); isIndexed && cell.sampledAt != s.fleet.sampleCount {
 			cell.sampledAt = s.fleet.sampleCount
 			s.remaining--
 			if visit(cell) {

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -48,7 +49,7 @@ func newObligation(task *ledgerpb.Task) obligation {
 	start := min(max(task.Reservation[0].Start, task.WorkTime), end-1)
 	result := obligation{
 		id: task.Id, start: start, end: end, work: ledger.SumWork(task.Reservation, start, end) / 1000, dueAt: end,
-		power: int32(min(toWatts(spec.Power), maxSummedWatts)), heat: int32(min(spec.Heat/1000, maxSummedWatts)),
+		power: int32(min(estimates.ToWatts(spec.Power), maxSummedWatts)), heat: int32(min(spec.Heat/1000, maxSummedWatts)),
 	}
 	if ledger.IsStarted(task) && task.Move == nil && !spec.ForbidSuspension && spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
 		result.canRelocate = len(spec.Platforms) == 0

@@ -1,5 +1,7 @@
 package planner
 
+import "github.com/kobalt-orbital/umbra/internal/planner/estimates"
+
 // startRates measures how much power recently went to waiters, by tier and size class.
 //
 // The supply nets the power that exits free against what postponed jobs and advanceTo reservations take on
@@ -7,7 +9,7 @@ package planner
 type startRates struct {
 	// The window in progress began at windowStarts[0], and the one before it at windowStarts[1].
 	windowStarts [2]int64
-	watts        [2][queuedTierCount][sizeClassCount]int64
+	watts        [2][queuedTierCount][estimates.SizeClassCount]int64
 }
 
 // getShortWait returns the longest wait that recent starts predict. It grows with the tasks, since longer ones exit less often.
@@ -37,7 +39,7 @@ func (f *fleet) countStart(now int64, level tier, w *waiter, cell *cellEntry) {
 
 // findPromptStart returns when the task starts if few waiters are ahead in its own queue, and recent starts would soon have served them. Otherwise it returns Never.
 func (p *pool) findPromptStart(query *planQuery, level tier) int64 {
-	sizeClass, watts := getSizeClass(query.spec.MinPower), query.request.Power
+	sizeClass, watts := estimates.GetSizeClass(query.spec.MinPower), query.request.Power
 	if row := p.queues.rows[2*level]; row != nil {
 		entry := row[sizeClass].first
 		for count := 0; entry.getKey() <= query.rank && entry.waiter != query.waiter; count++ {
@@ -60,7 +62,7 @@ func (r *startRates) estimateWait(query *planQuery, level tier, watts int64) int
 	r.advanceTo(query.now, query.shortWait)
 	var startedWatts int64
 	for lower := int(level); lower < queuedTierCount; lower++ {
-		for size := getSizeClass(query.spec.MinPower); size < sizeClassCount; size++ {
+		for size := estimates.GetSizeClass(query.spec.MinPower); size < estimates.SizeClassCount; size++ {
 			startedWatts += r.watts[0][lower][size] + r.watts[1][lower][size]
 		}
 	}

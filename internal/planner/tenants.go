@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -139,7 +140,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 	}
 	owner.countLease(task, sign)
 	if len(task.Reservation) > 0 {
-		watts := sign * toWatts(task.Spec.Power)
+		watts := sign * estimates.ToWatts(task.Spec.Power)
 		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * computeExpectedEnd(task)})
 	}
 }

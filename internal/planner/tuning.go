@@ -12,10 +12,8 @@ import (
 const (
 	// maxPlanHorizon bounds the waits and the durations that a plan considers.
 	maxPlanHorizon = 30 * 24 * 3_600_000
-	// A latest start is rounded by the duration over rankPrecisionDivisor, and a
-	// segment by its length over supplyPrecisionDivisor, so that a plan has few distinct times.
-	rankPrecisionDivisor   = 16
-	supplyPrecisionDivisor = 16
+	// A latest start is rounded by the duration over rankPrecisionDivisor, so that a plan has few distinct times.
+	rankPrecisionDivisor = 16
 	// Arrivals count as inflowPercent of their rate, because cells cannot be filled completely.
 	inflowPercent = 120
 	// A waiter leaves the plan when its start is late by a quarter of its wait, and by minWindowTolerance.
@@ -173,44 +171,8 @@ const (
 	// minRun is the shortest run that is planned before a suspension, or the duration over minRunDivisor if that is less.
 	minRun        = 500
 	minRunDivisor = 16
-)
-
-// Margins that follow observed delays: journal/margins.md.
-const (
-	// maxDelaySample bounds what a report that an outage has held back adds to an estimate.
-	maxDelaySample  = 2_000
-	maxFinishMargin = 10_000
-	// These factors turn the 90th percentile of a delay into about its 99th.
-	paddingFactor      = 4
-	finishMarginFactor = 3
-	// One in smallerTaskDivisor of a batch's smaller tasks is expected to be still queued when a larger one exits.
-	smallerTaskDivisor = 4
-)
-
-// The margin of a batch of exits, indexed by lifecycle.GetDataClass: journal/margins.md.
-var (
-	// exitConcurrency tasks of a batch lengthen its delay by the 90th percentile of a single exit's.
-	exitConcurrency = [2]int64{256, 96}
-	// minBatchDelays are the least such percentiles that are assumed, because a
-	// short delay at a low rate says nothing about the rate that the cluster sustains.
-	minBatchDelays = [2]delayEstimate{25_000, 40_000}
-)
-
-// The prediction of falls: journal/oscillation.md and journal/weak-workloads.md.
-const (
-	// restoreDelay is for how long after a fall, or after a predicted one that has not come, a rise is expected not to last.
-	restoreDelay = 3_000
-	// Falls at most maxRampInterval apart are a ramp. Closer ones than minRampInterval count as that far apart.
-	minRampInterval = 500
-	maxRampInterval = 3_000
-	// A profile leaves headroom for rampLookahead of a ramp. minRampLookahead reaches the next publication, and suffices for a job with
-	// yieldingSlackFactor times its run time as slack.
-	rampLookahead       = 4_000
-	minRampLookahead    = 1_000
+	// A job with yieldingSlackFactor times its run time as slack leaves the least headroom for a ramp.
 	yieldingSlackFactor = 3
-	// A limit oscillates if it falls by more than itself over minStepDivisor, after a rise and within maxOscillationPeriod of its last fall.
-	minStepDivisor       = 16
-	maxOscillationPeriod = 60_000
 	// An oscillation keeps no task waiting for a cell that has 1/unboundLoadDivisor of its limit free.
 	unboundLoadDivisor = 2
 )

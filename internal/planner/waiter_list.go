@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"math/bits"
-
-	"github.com/tidwall/btree"
-)
+import "github.com/tidwall/btree"
 
 // waiterList orders waiters by a key, and those with one key by their insertion.
 //
@@ -96,9 +92,4 @@ func (l *waiterList) reschedule(entry *listEntry, w *waiter, time int64) {
 	if time != Never {
 		l.insert(entry, w, time)
 	}
-}
-
-// roundDown returns time with a precision of between a half and the whole of tolerance, so that more times are equal.
-func roundDown(time, tolerance int64) int64 {
-	return time &^ (1<<bits.Len64(uint64(max(0, tolerance))>>1) - 1)
 }

@@ -12,7 +12,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
@@ -62,7 +62,7 @@ func (c *caller) getPublisherName() string {
 	case c.node != nil:
 		return c.node.String()
 	case c.role == roleOperator:
-		return planner.OperatorPublisher
+		return telemetry.OperatorPublisher
 	}
 	return "publisher/" + c.claims.Subject
 }

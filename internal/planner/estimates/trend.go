@@ -1,18 +1,34 @@
-package planner
+package estimates
 
 import (
 	"math"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// limitTrend predicts the next fall of a cell's limits from those that had no forecast.
+// The prediction of falls: journal/oscillation.md and journal/weak-workloads.md.
+const (
+	// RestoreDelay is for how long after a fall, or after a predicted one that has not come, a rise is expected not to last.
+	RestoreDelay = 3_000
+	// Falls at most maxRampInterval apart are a ramp. Closer ones than MinRampInterval count as that far apart.
+	MinRampInterval = 500
+	maxRampInterval = 3_000
+	// A profile leaves headroom for RampLookahead of a ramp. MinRampLookahead reaches the next publication.
+	RampLookahead    = 4_000
+	MinRampLookahead = 1_000
+	// A limit oscillates if it falls by more than itself over minStepDivisor, after a rise and within maxOscillationPeriod of its last fall.
+	minStepDivisor       = 16
+	maxOscillationPeriod = 60_000
+)
+
+// LimitTrend predicts the next fall of a cell's limits from those that had no forecast.
 //
 // The prediction only shapes new profiles, so that the fall sheds nothing. The ledger always has the
 // published limits, so a wrong prediction endangers no promise, and a new leader may lack it.
-type limitTrend struct {
+type LimitTrend struct {
 	power, heat fallHistory
 	// expiry is when the last prediction ends.
 	expiry int64
@@ -22,7 +38,7 @@ type limitTrend struct {
 type fallHistory struct {
 	// The last fall was at fellAt, by lastFall, to floor.
 	fellAt, lastFall, floor int64
-	// A ramp is expected to lower the limit by rampFall in rampLookahead, until rampExpiry.
+	// A ramp is expected to lower the limit by rampFall in RampLookahead, until rampExpiry.
 	rampFall, rampExpiry int64
 	// roseAt is the first rise after the last fall. highTime is how long the one before lasted, or 0 unless the limit oscillates.
 	roseAt, highTime int64
@@ -30,12 +46,12 @@ type fallHistory struct {
 	returnAt, returnExpiry int64
 }
 
-// observeCell notes the replacement of old, which may be nil, by cell.
-func (t *limitTrend) observeCell(now int64, old, cell *ledgerpb.Cell) {
+// ObserveCell notes the replacement of old, which may be nil, by cell.
+func (t *LimitTrend) ObserveCell(now int64, old, cell *ledgerpb.Cell) {
 	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
 		return
 	}
-	expected, limit := findLimit(old.Limits, now), findLimit(cell.Limits, now)
+	expected, limit := telemetry.FindLimit(old.Limits, now), telemetry.FindLimit(cell.Limits, now)
 	t.power.observeLimit(now, expected.Power, limit.Power, ledger.GetPlatformLoad(cell).Power)
 	t.heat.observeLimit(now, expected.Heat, limit.Heat, ledger.GetPlatformLoad(cell).Heat)
 	t.expiry = max(t.power.rampExpiry, t.power.returnExpiry, t.heat.rampExpiry, t.heat.returnExpiry)
@@ -52,10 +68,10 @@ func (h *fallHistory) observeLimit(now, expected, limit, platformLoad int64) {
 }
 
 func (h *fallHistory) observeFall(now, fall int64, isStep bool) {
-	hasRisen, interval := h.roseAt >= h.fellAt, max(minRampInterval, now-h.fellAt)
+	hasRisen, interval := h.roseAt >= h.fellAt, max(MinRampInterval, now-h.fellAt)
 	if !hasRisen && interval <= maxRampInterval {
 		// The lesser of two falls is the trend, so one deep step is no ramp.
-		h.rampFall, h.rampExpiry = min(fall, h.lastFall)*rampLookahead/interval, now+interval*3/2
+		h.rampFall, h.rampExpiry = min(fall, h.lastFall)*RampLookahead/interval, now+interval*3/2
 	}
 	if hasRisen {
 		h.highTime = 0
@@ -69,14 +85,14 @@ func (h *fallHistory) observeFall(now, fall int64, isStep bool) {
 
 func (h *fallHistory) observeRise(now int64) {
 	h.roseAt, h.rampExpiry = now, 0
-	h.returnAt, h.returnExpiry = now, h.fellAt+restoreDelay
+	h.returnAt, h.returnExpiry = now, h.fellAt+RestoreDelay
 	if h.highTime > 0 && now-h.fellAt <= maxOscillationPeriod {
-		h.returnAt, h.returnExpiry = now+h.highTime-h.highTime/minStepDivisor, now+h.highTime+restoreDelay
+		h.returnAt, h.returnExpiry = now+h.highTime-h.highTime/minStepDivisor, now+h.highTime+RestoreDelay
 	}
 }
 
-// predictRamp returns by how much a ramp lowers the limits within lookahead milliseconds.
-func (t *limitTrend) predictRamp(now, lookahead int64) timeline.Load {
+// PredictRamp returns by how much a ramp lowers the limits within lookahead milliseconds.
+func (t *LimitTrend) PredictRamp(now, lookahead int64) timeline.Load {
 	return timeline.Load{Power: t.power.predictRamp(now, lookahead), Heat: t.heat.predictRamp(now, lookahead)}
 }
 
@@ -84,35 +100,35 @@ func (h *fallHistory) predictRamp(now, lookahead int64) int64 {
 	if now >= h.rampExpiry {
 		return 0
 	}
-	return h.rampFall * lookahead / rampLookahead
+	return h.rampFall * lookahead / RampLookahead
 }
 
-// predictReturn returns the limits to which a cell is expected to return from a rise. If
-// isTentative, only a fall within restoreDelay is evidence enough, and an oscillation is not.
-func (t *limitTrend) predictReturn(now int64, isTentative bool) timeline.Ceiling {
+// PredictReturn returns the limits to which a cell is expected to return from a rise. If
+// isTentative, only a fall within RestoreDelay is evidence enough, and an oscillation is not.
+func (t *LimitTrend) PredictReturn(now int64, isTentative bool) timeline.Ceiling {
 	powerStart, power := t.power.predictReturn(now, isTentative)
 	heatStart, heat := t.heat.predictReturn(now, isTentative)
-	if start := min(powerStart, heatStart); start != Never {
+	if start := min(powerStart, heatStart); start != timeline.Forever {
 		return timeline.Ceiling{Start: start, Power: power, Heat: heat}
 	}
 	return timeline.Ceiling{}
 }
 
 func (h *fallHistory) predictReturn(now int64, isTentative bool) (start, limit int64) {
-	if now >= h.returnExpiry || isTentative && now >= h.fellAt+restoreDelay {
-		return Never, math.MaxInt64
+	if now >= h.returnExpiry || isTentative && now >= h.fellAt+RestoreDelay {
+		return timeline.Forever, math.MaxInt64
 	}
 	return h.returnAt, h.floor
 }
 
-// findNextChange returns when a prediction next ends or weakens, or Never.
-func (t *limitTrend) findNextChange(now int64) int64 {
-	next := int64(Never)
+// FindNextChange returns when a prediction next ends or weakens, or timeline.Forever.
+func (t *LimitTrend) FindNextChange(now int64) int64 {
+	next := int64(timeline.Forever)
 	if now >= t.expiry {
 		return next
 	}
 	for _, h := range [...]*fallHistory{&t.power, &t.heat} {
-		for _, time := range [...]int64{h.rampExpiry, h.returnExpiry, min(h.returnExpiry, h.fellAt+restoreDelay)} {
+		for _, time := range [...]int64{h.rampExpiry, h.returnExpiry, min(h.returnExpiry, h.fellAt+RestoreDelay)} {
 			if time > now {
 				next = min(next, time)
 			}
@@ -121,19 +137,5 @@ func (t *limitTrend) findNextChange(now int64) int64 {
 	return next
 }
 
-// avoidFall makes demand, which is that of task, leave free what the cell's next fall is expected to take.
-//
-// An oscillation never leaves a cell idle: it binds no critical task, and no task that lacks
-// a covering profile while the cell has much free load. Such jobs then use the next rises.
-func (c *cellEntry) avoidFall(now int64, task *ledgerpb.Task, demand *timeline.Demand) {
-	if now >= c.trend.expiry {
-		return
-	}
-	lookahead, runTime := int64(rampLookahead), demand.Work/demand.Load.Power
-	if demand.End-now-runTime > yieldingSlackFactor*runTime {
-		lookahead = minRampLookahead
-	}
-	demand.Headroom = c.trend.predictRamp(now, min(lookahead, demand.Start-now+runTime+minRampInterval))
-	isTentative := needsWaiter(task) && (ledger.GetPriorityRank(task.Spec) == ledger.RankCritical || c.hasFreePart(now, unboundLoadDivisor))
-	demand.Ceiling = c.trend.predictReturn(now, isTentative)
-}
+// HasPrediction reports whether a fall is expected at now.
+func (t *LimitTrend) HasPrediction(now int64) bool { return now < t.expiry }

@@ -1,4 +1,4 @@
-package planner
+package telemetry
 
 import (
 	"cmp"
@@ -15,15 +15,16 @@ import (
 // A rating is the most that a cell can ever provide of each resource.
 
 // unrated is the rating of a resource that a cell has not yet published or registered.
-const unrated = Never
+const unrated = timeline.Forever
 
-// ratingTimeout is for how many milliseconds after a cell was added its unrated resources count as unbounded.
-const ratingTimeout = 30_000
+// RatingTimeout is for how many milliseconds after a cell was added its unrated resources count as unbounded.
+const RatingTimeout = 30_000
 
-// ratingSet counts a pool's cells by rating. A fleet has few kinds of cell, so summarizing them again is cheap.
-type ratingSet struct {
-	counts      map[timeline.Load]int
-	lastAddedAt int64
+// RatingSet counts a pool's cells by rating. A fleet has few kinds of cell, so summarizing them again is cheap.
+type RatingSet struct {
+	counts map[timeline.Load]int
+	// LastAddedAt is when the pool last got a cell.
+	LastAddedAt int64
 
 	// Unless isStale, best has the highest ratings, and bestKnown is unrated only in what no cell has rated.
 	isStale         bool
@@ -31,7 +32,8 @@ type ratingSet struct {
 	medianPower     int64
 }
 
-func (s *ratingSet) add(rating timeline.Load, delta int) {
+// Add counts delta more cells with rating.
+func (s *RatingSet) Add(rating timeline.Load, delta int) {
 	if rating == (timeline.Load{}) {
 		return
 	}
@@ -45,45 +47,22 @@ func (s *ratingSet) add(rating timeline.Load, delta int) {
 	s.isStale = true
 }
 
-func (f *fleet) setRating(cell *cellEntry, rating timeline.Load) {
-	if rating == cell.rating {
-		return
-	}
-	for _, pool := range []*pool{f.all, cell.platform} {
-		pool.ratings.add(cell.rating, -1)
-		pool.ratings.add(rating, 1)
-	}
-	cell.rating = rating
-}
-
-// getBest returns the most that any one cell of the pool can provide of each resource.
-func (s *ratingSet) getBest(now int64) timeline.Load {
+// GetBest returns the most that any one cell of the pool can provide of each resource.
+func (s *RatingSet) GetBest(now int64) timeline.Load {
 	s.summarize()
-	if now < s.lastAddedAt+ratingTimeout {
+	if now < s.LastAddedAt+RatingTimeout {
 		return s.best
 	}
 	return s.bestKnown
 }
 
-// getBestRating returns the most that any one cell which spec allows can provide of each resource, or zero if there is no such cell.
-func (f *fleet) getBestRating(now int64, spec *ledgerpb.Spec) (best timeline.Load) {
-	if len(spec.Platforms) == 0 {
-		return f.all.ratings.getBest(now)
-	}
-	var buffer [4]*pool
-	for _, pool := range f.listPools(spec, buffer[:0]) {
-		best = best.Max(pool.ratings.getBest(now))
-	}
-	return best
-}
-
-// getMedianPower returns the median of the rated powers, which neither an unrated cell nor an outlier shifts.
-func (s *ratingSet) getMedianPower() int64 {
+// GetMedianPower returns the median of the rated powers, which neither an unrated cell nor an outlier shifts.
+func (s *RatingSet) GetMedianPower() int64 {
 	s.summarize()
 	return s.medianPower
 }
 
-func (s *ratingSet) summarize() {
+func (s *RatingSet) summarize() {
 	if !s.isStale {
 		return
 	}
@@ -117,8 +96,8 @@ func (s *ratingSet) summarize() {
 	}
 }
 
-// computeRating returns the rating of one cell.
-func computeRating(cell *ledgerpb.Cell) timeline.Load {
+// ComputeRating returns the rating of one cell.
+func ComputeRating(cell *ledgerpb.Cell) timeline.Load {
 	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
 	if cell.Agent != nil {
 		rating = ledger.GetCapacity(cell)

@@ -1,22 +1,25 @@
-package planner
+package estimates
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// addReservation subtracts the task's reservation until its expected end from supply, which may be nil, multiplied by sign.
-func addReservation(supply *fluid.Supply, task *ledgerpb.Task, sign int64) {
+// A segment is rounded by its length over supplyPrecisionDivisor, so that a plan has few distinct times.
+const supplyPrecisionDivisor = 16
+
+// AddReservation subtracts the task's reservation until end from supply, which may be nil, multiplied by sign.
+func AddReservation(supply *fluid.Supply, task *ledgerpb.Task, end, sign int64) {
 	segments := task.Reservation
 	if supply == nil || len(segments) == 0 {
 		return
 	}
 	// The changes are rounded to a part of the profile's length, and those that then coincide are one update.
-	end := computeExpectedEnd(task)
 	tolerance := (end - segments[0].Start) / supplyPrecisionDivisor
-	changeTime, change := roundDown(segments[0].Start, tolerance), int64(0)
+	changeTime, change := RoundDown(segments[0].Start, tolerance), int64(0)
 	addChange := func(time, power int64) {
 		if time > changeTime {
 			supply.AddChange(changeTime, change)
@@ -25,9 +28,9 @@ func addReservation(supply *fluid.Supply, task *ledgerpb.Task, sign int64) {
 		change += power
 	}
 	for _, segment := range segments {
-		power := sign * toWatts(segment.Power)
-		addChange(roundDown(segment.Start, tolerance), -power)
-		addChange(-roundDown(-min(segment.End, end), tolerance), power)
+		power := sign * ToWatts(segment.Power)
+		addChange(RoundDown(segment.Start, tolerance), -power)
+		addChange(-RoundDown(-min(segment.End, end), tolerance), power)
 	}
 	supply.AddChange(changeTime, change)
 }
@@ -37,13 +40,13 @@ type supplyChange struct{ time, watts int64 }
 
 // listSupplyChanges appends to changes when and by how many watts the limit that the cell, which may be nil, offers to new tasks changes.
 func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChange {
-	isInMaintenance := lifecycle.IsDrainedOnlyForMaintenance(cell, Never)
+	isInMaintenance := lifecycle.IsDrainedOnlyForMaintenance(cell, timeline.Forever)
 	if !isInMaintenance && (!ledger.IsSchedulable(cell) || cell.Cordoned) {
 		return changes
 	}
 	var previous int64
 	addStep := func(time, power int64) {
-		watts := toWatts(max(0, power))
+		watts := ToWatts(max(0, power))
 		changes, previous = append(changes, supplyChange{time, watts - previous}), watts
 	}
 	if len(cell.MaintenanceWindows) > 0 {
@@ -63,9 +66,9 @@ func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChan
 	return changes[min(1, len(changes)):]
 }
 
-// replaceSupplyLimits changes supplies, of which any may be nil, for the replacement of old by cell. Either may be nil.
+// ReplaceSupplyLimits changes supplies, of which any may be nil, for the replacement of old by cell. Either may be nil.
 // A publication mostly repeats the distant part of its forecast, which is skipped.
-func replaceSupplyLimits(old, cell *ledgerpb.Cell, supplies ...*fluid.Supply) {
+func ReplaceSupplyLimits(old, cell *ledgerpb.Cell, supplies ...*fluid.Supply) {
 	var buffers [2][48]supplyChange
 	removed, added := listSupplyChanges(buffers[0][:0], old), listSupplyChanges(buffers[1][:0], cell)
 	for len(removed) > 0 && len(added) > 0 && removed[len(removed)-1] == added[len(added)-1] {
@@ -82,21 +85,4 @@ func replaceSupplyLimits(old, cell *ledgerpb.Cell, supplies ...*fluid.Supply) {
 			supply.AddChange(change.time, change.watts)
 		}
 	}
-}
-
-// getSupply returns the pool's supply as of now. The first call for a platform reads its tasks.
-func (p *pool) getSupply(now int64) *fluid.Supply {
-	if p.plan.supply == nil {
-		p.plan.supply = &fluid.Supply{}
-		for _, cell := range p.members {
-			replaceSupplyLimits(nil, cell.Record, p.plan.supply)
-			for task := range cell.Tasks() {
-				if task.Cell == cell.name {
-					addReservation(p.plan.supply, task, 1)
-				}
-			}
-		}
-	}
-	p.plan.supply.Advance(now)
-	return p.plan.supply
 }

@@ -1,50 +1,21 @@
-package planner
+// Package telemetry derives a cell's limits and ratings from its publications. It knows no task: the planner commits the
+// records that it returns, together with the shedding that they force.
+package telemetry
 
 import (
 	"cmp"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// publishTelemetry commits each publication, together with the shedding that it
-// forces, in a transaction of its own. It drops those that are not the cell's newest.
-func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
-	result, hasNewCells := &ledgerpb.Result{}, false
-	for _, publication := range command.Publications {
-		var previous *ledgerpb.Cell
-		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
-		if cell != nil {
-			previous = cell.Record
-		} else if previous, isRetired = p.state.NewCellRecord(publication.Cell, publication.Platform); !isRetired && command.SkipsNewCells {
-			hasNewCells = true
-			continue
-		}
-		record, refusal := applyPublication(now, previous, publication)
-		if refusal != nil && !isRetired {
-			result = refusal
-		}
-		if record == nil {
-			continue
-		}
-		if isRetired {
-			transaction := p.committer.NewTransaction(now)
-			transaction.Settings = []*ledgerpb.Setting{ledger.NewRetirementMarker(transaction, record)}
-			result = p.committer.CommitResult(transaction, result)
-		} else if err := p.commitLimits(now, cell, record); err != nil {
-			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-		}
-	}
-	result.HasNewCells = hasNewCells
-	return result
-}
-
-// applyPublication returns the record that follows previous, or nil if publication changes nothing.
+// ApplyPublication returns the record that follows previous, or nil if publication changes nothing.
 // It returns both a record and a refusal if the cell's publisher names another platform: the cell
 // may sense a cut in such an entry, so it lowers the limits, but it never raises or prolongs them.
-func applyPublication(now int64, previous *ledgerpb.Cell, publication *ledgerpb.Publication) (record *ledgerpb.Cell, refusal *ledgerpb.Result) {
+func ApplyPublication(now int64, previous *ledgerpb.Cell, publication *ledgerpb.Publication) (record *ledgerpb.Cell, refusal *ledgerpb.Result) {
 	bound, refusal := bindPublication(now, previous.Telemetry, publication)
 	hasWrongPlatform := previous.Platform != publication.Platform
 	if hasWrongPlatform {
@@ -86,4 +57,18 @@ func keepOmittedValues(telemetry, previous *ledgerpb.Telemetry) {
 	telemetry.SafetyHeat = cmp.Or(telemetry.SafetyHeat, previous.GetSafetyHeat())
 	telemetry.TransferHeat = cmp.Or(telemetry.TransferHeat, previous.GetTransferHeat())
 	telemetry.BackplaneBytesPerSecond = cmp.Or(telemetry.BackplaneBytesPerSecond, previous.GetBackplaneBytesPerSecond())
+}
+
+// addLowestPastStep returns telemetry with what a rewind of time needs of the steps of forecast that have ended by now.
+func addLowestPastStep(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
+	power, heat := telemetry.PowerLimit, telemetry.HeatLimit
+	for index := 1; index < len(forecast) && forecast[index].Start <= now; index++ {
+		power, heat = min(power, forecast[index-1].Power), min(heat, forecast[index-1].Heat)
+	}
+	if power == telemetry.PowerLimit && heat == telemetry.HeatLimit {
+		return telemetry
+	}
+	telemetry = proto.CloneOf(telemetry)
+	telemetry.LowestPastStep = &ledgerpb.LimitStep{Power: power, Heat: heat}
+	return telemetry
 }

@@ -1,4 +1,4 @@
-package planner
+package telemetry
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 )
 
 func TestCellIsBoundToItsPublisherUntilItsTelemetryExpires(t *testing.T) {
-	const validUntil, abandonedAt = 100_000, 100_000 + handoverDelay
+	const validUntil, abandonedAt = 100_000, 100_000 + HandoverDelay
 	for name, c := range map[string]struct {
 		now               int64
 		holder, publisher string

@@ -1,4 +1,4 @@
-package planner
+package telemetry
 
 import (
 	"cmp"
@@ -13,11 +13,11 @@ import (
 // OperatorPublisher is the Telemetry.Publisher of an operator, who may overrule any publisher with a higher incarnation.
 const OperatorPublisher = "operator"
 
-// handoverDelay is for how many milliseconds a cell stays bound to a publisher whose telemetry has expired.
-const handoverDelay = 10_000
+// HandoverDelay is for how many milliseconds a cell stays bound to a publisher whose telemetry has expired.
+const HandoverDelay = 10_000
 
-// establishedTenure is after how many milliseconds as a cell's only publisher one has replaced the former ones for good.
-const establishedTenure = 3_600_000
+// FinalBindingDuration is after how many milliseconds as a cell's only publisher one has replaced the former ones for good.
+const FinalBindingDuration = 3_600_000
 
 // maxFormerPublishers bounds Telemetry.FormerPublishers, which keeps the latest ones.
 const maxFormerPublishers = 8
@@ -32,7 +32,7 @@ func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledger
 	// A publication that a restore repeats may name no publisher.
 	publisher, handoverCount := cmp.Or(next.Publisher, holder), current.GetHandoverCount()
 	isOther, isValid := holder != "" && holder != publisher, next.ValidUntil > now
-	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && isValid
+	mayTakeOver := current != nil && next.Publisher != "" && now-HandoverDelay >= current.ValidUntil && isValid
 	switch former := findFormerPublisher(current, publisher); {
 	case former.GetCeiling().GetValidUntil() > now && !isNewer(next, former.Ceiling):
 		return nil, nil
@@ -40,7 +40,7 @@ func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledger
 		handoverCount++
 	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
 		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
-			publication.Cell, holder, publisher, handoverDelay/1000)
+			publication.Cell, holder, publisher, HandoverDelay/1000)
 	case !isNewer(next, current):
 		return nil, nil
 	}
@@ -88,7 +88,7 @@ func applyFormerPublishers(now int64, record, previous *ledgerpb.Cell) {
 		formerPublishers = append([]*ledgerpb.FormerPublisher{{Name: holder, Ceiling: computeCeiling(now, previous)}}, formerPublishers...)
 	}
 	for _, former := range formerPublishers {
-		hasClaim := former.Ceiling.GetValidUntil() > now || now-telemetry.BoundAt < establishedTenure
+		hasClaim := former.Ceiling.GetValidUntil() > now || now-telemetry.BoundAt < FinalBindingDuration
 		if hasClaim && former.Name != telemetry.Publisher && len(telemetry.FormerPublishers) < maxFormerPublishers {
 			telemetry.FormerPublishers = append(telemetry.FormerPublishers, former)
 		}
@@ -110,7 +110,7 @@ func computeCeiling(now int64, cell *ledgerpb.Cell) *ledgerpb.PublisherCeiling {
 	if telemetry.OwnCeiling != nil {
 		return telemetry.OwnCeiling
 	}
-	lowest := findLimit(cell.Limits, now)
+	lowest := FindLimit(cell.Limits, now)
 	for _, step := range cell.Limits {
 		if step.Start > now && step.Start < telemetry.ValidUntil {
 			lowest = lowest.Min(timeline.Load{Power: step.Power, Heat: step.Heat})
@@ -125,12 +125,12 @@ func computeCeiling(now int64, cell *ledgerpb.Cell) *ledgerpb.PublisherCeiling {
 // applyCeiling makes record, whose telemetry is its own copy, at least as strict as ceiling.
 func applyCeiling(record *ledgerpb.Cell, ceiling *ledgerpb.PublisherCeiling) {
 	telemetry, limit := record.Telemetry, timeline.Load{Power: ceiling.PowerLimit, Heat: ceiling.HeatLimit}
-	observed := getObservation(telemetry).Min(limit)
+	observed := GetObservation(telemetry).Min(limit)
 	telemetry.PowerLimit, telemetry.HeatLimit = min(telemetry.PowerLimit, limit.Power), min(telemetry.HeatLimit, limit.Heat)
 	telemetry.AssumedPower, telemetry.AssumedHeat = telemetry.PowerLimit-observed.Power, telemetry.HeatLimit-observed.Heat
 	addedPower, addedHeat := max(0, ceiling.SafetyPower-telemetry.SafetyPower), max(0, ceiling.SafetyHeat-telemetry.SafetyHeat)
 	telemetry.SafetyPower, telemetry.ExtraSafetyPower = telemetry.SafetyPower+addedPower, telemetry.ExtraSafetyPower+addedPower
 	telemetry.SafetyHeat, telemetry.ExtraSafetyHeat = telemetry.SafetyHeat+addedHeat, telemetry.ExtraSafetyHeat+addedHeat
 	telemetry.Degraded = telemetry.Degraded || ceiling.Degraded
-	record.Limits = capLimits(record.Limits, limit)
+	record.Limits = CapLimits(record.Limits, limit)
 }

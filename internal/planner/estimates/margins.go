@@ -1,12 +1,36 @@
-package planner
+package estimates
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// margins adapts the time that a plan leaves unused to the delays that the shard observes.
+// Margins that follow observed delays: journal/margins.md.
+const (
+	// maxDelaySample bounds what a report that an outage has held back adds to an estimate.
+	maxDelaySample  = 2_000
+	maxFinishMargin = 10_000
+	// These factors turn the 90th percentile of a delay into about its 99th.
+	paddingFactor      = 4
+	finishMarginFactor = 3
+	// One in smallerTaskDivisor of a batch's smaller tasks is expected to be still queued when a larger one exits.
+	smallerTaskDivisor = 4
+)
+
+// The margin of a batch of exits, indexed by lifecycle.GetDataClass: journal/margins.md.
+var (
+	// exitConcurrency tasks of a batch lengthen its delay by the 90th percentile of a single exit's.
+	exitConcurrency = [2]int64{256, 96}
+	// minBatchDelays are the least such percentiles that are assumed, because a
+	// short delay at a low rate says nothing about the rate that the cluster sustains.
+	minBatchDelays = [2]delayEstimate{25_000, 40_000}
+)
+
+// Margins adapts the time that a plan leaves unused to the delays that the shard observes.
 //
 // A job starts later than its profile, which the padding covers. Its exit commits
 // later than it ends, which the finish margin covers. Postponed jobs end just
@@ -14,14 +38,15 @@ import (
 // queueing no earlier observation shows. The finish margin therefore grows with
 // their number. Mainly tasks of at least the same size count: the many small
 // ones finish first, and the few large ones, whose margin costs the most, last.
-type margins struct {
+type Margins struct {
 	// The delays are indexed by GetDataClass.
 	startDelays, exitDelays [2]delayEstimate
 	// exitBatchSizes counts the contended tasks by size class.
-	exitBatchSizes map[exitBatchKey]*[sizeClassCount]int32
+	exitBatchSizes map[exitBatchKey]*[SizeClassCount]int32
 }
 
-func newMargins() margins { return margins{exitBatchSizes: map[exitBatchKey]*[sizeClassCount]int32{}} }
+// NewMargins returns margins that have observed nothing.
+func NewMargins() Margins { return Margins{exitBatchSizes: map[exitBatchKey]*[SizeClassCount]int32{}} }
 
 // exitBatchKey packs a deadline's second and a data class, because a map hashes an integer fastest.
 type exitBatchKey int64
@@ -53,8 +78,8 @@ func isContended(task *ledgerpb.Task) bool {
 	return task != nil && (task.Decision.Version > 1 || !ledger.IsStarted(task))
 }
 
-// replaceTask observes the replacement of old by task. Either may be nil.
-func (m *margins) replaceTask(old, task *ledgerpb.Task) {
+// ReplaceTask observes the replacement of old by task. Either may be nil.
+func (m *Margins) ReplaceTask(old, task *ledgerpb.Task) {
 	wasCounted, isCounted := isContended(old), isContended(task)
 	if wasCounted && isCounted && old.Spec.Deadline == task.Spec.Deadline {
 		return
@@ -67,55 +92,55 @@ func (m *margins) replaceTask(old, task *ledgerpb.Task) {
 	}
 }
 
-func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
+func (m *Margins) countTask(spec *ledgerpb.Spec, sign int32) {
 	key := makeExitBatchKey(spec, lifecycle.GetDataClass(spec))
 	counts := m.exitBatchSizes[key]
 	if counts == nil {
-		counts = new([sizeClassCount]int32)
+		counts = new([SizeClassCount]int32)
 		m.exitBatchSizes[key] = counts
 	}
-	counts[getSizeClass(spec.Power)] += sign
-	if *counts == [sizeClassCount]int32{} {
+	counts[GetSizeClass(spec.Power)] += sign
+	if *counts == [SizeClassCount]int32{} {
 		delete(m.exitBatchSizes, key)
 	}
 }
 
-// observeExit samples the delays of a started task whose exit is being committed.
-func (m *margins) observeExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+// ObserveExit samples the delays of a started task whose exit is being committed.
+func (m *Margins) ObserveExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
 	if report.ExitedAt > 0 {
 		m.exitDelays[lifecycle.GetDataClass(task.Spec)].addSample(now - report.ExitedAt)
 		m.startDelays[lifecycle.GetDataClass(task.Spec)].addSample((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
 	}
 }
 
-// getExtraPadding returns the milliseconds of padding that a profile needs beyond ProfilePadding.
-func (m *margins) getExtraPadding(spec *ledgerpb.Spec) int64 {
+// GetExtraPadding returns the milliseconds of padding that a profile needs beyond ProfilePadding.
+func (m *Margins) GetExtraPadding(spec *ledgerpb.Spec) int64 {
 	return max(0, m.startDelays[lifecycle.GetDataClass(spec)].scale(paddingFactor, 1)-lifecycle.ProfilePadding)
 }
 
-// estimateHandoffTime returns the milliseconds that a move takes apart from the transfer of its state.
-func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
+// EstimateHandoffTime returns the milliseconds that a move takes apart from the transfer of its state.
+func (m *Margins) EstimateHandoffTime(spec *ledgerpb.Spec) int64 {
 	return m.startDelays[lifecycle.GetDataClass(spec)].scale(1, 1) + m.exitDelays[lifecycle.GetDataClass(spec)].scale(1, 1)
 }
 
-// computeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
-func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
+// ComputeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
+func (m *Margins) ComputeFinishMargin(task *ledgerpb.Task) int64 {
 	dataClass := lifecycle.GetDataClass(task.Spec)
 	margin := m.exitDelays[dataClass].scale(finishMarginFactor, 1)
 	// A result takes longer to commit than a bare exit, so it must also precede their batch.
 	for class := range dataClass + 1 {
 		margin += max(m.exitDelays[class], minBatchDelays[class]).scale(m.countExitBatch(task.Spec, class), exitConcurrency[class])
 	}
-	return max(lifecycle.MinFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
+	return max(lifecycle.MinFinishMargin, min(margin, maxFinishMargin, ComputeInitialSlack(task)/2))
 }
 
 // countExitBatch returns how many exits of the data class may queue ahead of that of a job with spec.
-func (m *margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize int64) {
+func (m *Margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize int64) {
 	counts := m.exitBatchSizes[makeExitBatchKey(spec, dataClass)]
 	if counts == nil {
 		return 0
 	}
-	ownSize := getSizeClass(spec.Power)
+	ownSize := GetSizeClass(spec.Power)
 	for size, count := range counts {
 		if size < ownSize {
 			count /= smallerTaskDivisor
@@ -125,8 +150,17 @@ func (m *margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize 
 	return batchSize
 }
 
-// computeInitialSlack returns the slack that the task had when it could first have started.
-func computeInitialSlack(task *ledgerpb.Task) int64 {
+// ComputeInitialSlack returns the slack that the task had when it could first have started.
+func ComputeInitialSlack(task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	return spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - spec.Duration
+}
+
+// DescribeExitBatches returns the part of m that follows from the ledger alone, and so is equal on all replicas.
+func (m *Margins) DescribeExitBatches() (lines []string) {
+	for key, counts := range m.exitBatchSizes {
+		lines = append(lines, fmt.Sprint("exit batch ", key, *counts))
+	}
+	slices.Sort(lines)
+	return lines
 }
