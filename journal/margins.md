@@ -13,7 +13,7 @@ Of the 848 accepted tasks that failed:
 
 Postponement ends a job just before its deadline, and in the wave tens of thousands of tasks share one. Exits rose from 240 to 5,000 a
 second. A result that had taken 40 ms to commit then took 2 to 3 s. No delay that was observed earlier predicts this, so the margin also counts the jobs
-that share the deadline. [Scheduling](../docs/scheduling.md#margins) has the rule.
+that share the deadline. [Scheduling](../docs/planner.md#margins) has the rule.
 
 ## Each step
 

@@ -84,7 +84,7 @@ func (p *Planner) deferIfAboveQuota(now int64, task *ledgerpb.Task) bool {
 // continueTask gives task, a new record of a started task that its reservation
 // no longer covers, a covering profile on its own cell if it can. It returns
 // the next revisions of the preempted tasks.
-func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
+func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.Level) ([]*ledgerpb.Task, bool) {
 	cell, owner := p.fleet.cells.Get(task.Cell), p.getTenant(task.Tenant)
 	quotaVictims, hasQuota := p.claimQuota(now, task, level)
 	if !hasQuota {
@@ -97,17 +97,17 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionL
 		demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.GetExtraPadding(task.Spec)))
 	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
-	if !found && level == preemptNone {
+	if !found && level == preemption.LevelNone {
 		return nil, false
 	}
 	if !found {
 		plan := p.newCellPlan(now, cell)
-		if !plan.planPreemption(task, now, p.classifyTask(task, owner), level) {
+		if !plan.AddTask(task, now, p.classifyTask(task, owner), level) {
 			return nil, false
 		}
 		p.scratch.retainLastPlan()
-		plan = p.delayPlanForSaves(plan, task, level)
-		profile, displaced = plan.incoming, plan.listRevisions()
+		plan = p.delayPlanForSaves(now, plan, task, level)
+		profile, displaced = plan.Incoming, plan.ListRevisions()
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	task.ExtendedAt = now
@@ -132,9 +132,9 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	var displaced []*ledgerpb.Task
 	target, found := p.findFreePlacement(now, task, lifecycle.ComputeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
-	for level := preemptByDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
+	for level := preemption.LevelDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
-			target, displaced = lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, plan.listRevisions()
+			target, displaced = lifecycle.Placement{Cell: plan.Cell, Profile: lifecycle.ToSegments(plan.Incoming)}, plan.ListRevisions()
 			found = true
 		}
 	}
@@ -187,14 +187,14 @@ func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool
 // choosePreemptionLevel returns how far a started task may go to be covered again. One that is
 // not large evicts nothing while it has time to wait for a cell to pull it. Preemption
 // reads whole cells, so a planner that is late does it only for critical tasks.
-func (p *Planner) choosePreemptionLevel(now int64, task *ledgerpb.Task) preemptionLevel {
+func (p *Planner) choosePreemptionLevel(now int64, task *ledgerpb.Task) preemption.Level {
 	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && p.backlog.isLate(now) {
-		return preemptNone
+		return preemption.LevelNone
 	}
 	if now+minRetryDelay < lifecycle.ComputeExpiry(task) && !p.fleet.isLarge(task.Spec) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
-		return preemptByRelocation
+		return preemption.LevelRelocation
 	}
-	return preemptByEviction
+	return preemption.LevelEviction
 }
 
 // confirmMove reports whether a waiter that has found a target may move now. When a cut ends, another

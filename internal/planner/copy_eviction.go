@@ -40,8 +40,8 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 			return false
 		}
 		plan := p.newCellPlan(now, cell)
-		if plan.ignoresCopies = true; plan.planPreemption(task, start, ledger.RankCritical, preemptByEviction) {
-			storage, nominee = plan.incomingOccupation, plan.nominateIncoming(task)
+		if plan.IgnoresCopies = true; plan.AddTask(task, start, ledger.RankCritical, preemption.LevelEviction) {
+			storage, nominee = plan.IncomingOccupation, p.nominateIncoming(now, plan, task)
 		}
 		return nominee.cell != nil
 	})
@@ -67,8 +67,8 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 				if plan == nil {
 					continue
 				}
-				saveEnd = max(saveEnd, preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, []timeline.Grant{storage}, plan.listRevisions())))
-				nominee.victims = append(nominee.victims, plan.listRevisions()...)
+				saveEnd = max(saveEnd, preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, []timeline.Grant{storage}, plan.ListRevisions())))
+				nominee.victims = append(nominee.victims, plan.ListRevisions()...)
 			}
 			if nominee.storageCells = holders; isSufficient {
 				return nominee, saveEnd
@@ -79,26 +79,13 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 }
 
 // planStorageEviction returns a plan that evicts instances from cell until it can hold storage for a copy of task, or nil.
-func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cellEntry, storage timeline.Grant) *cellPlan {
-	missingBytes := storage.Load.Get(timeline.Storage) - cell.GetVacancy().Get(timeline.Storage)
+func (p *Planner) planStorageEviction(now int64, task *ledgerpb.Task, cell *cellEntry, storage timeline.Grant) *preemption.Plan {
+	missingBytes := storage.Load.Minus(cell.GetAdmissibleFootprint()).Get(timeline.Storage)
 	if cell.UnpackedStorage < max(1, missingBytes) {
 		return nil
 	}
-	plan := p.newCellPlan(now, cell)
-	plan.rank, plan.incomingID = ledger.RankCritical, task.Id
-	plan.addOccupants(timeline.Load{})
-	plan.candidates = slices.DeleteFunc(plan.candidates, func(candidate preemptionCandidate) bool { return !candidate.isRunning })
-	plan.classifyCandidates(task, storage.Start, preemptByEviction)
-	if !plan.evictCandidates(task, storage) {
-		return nil
+	if plan := p.newCellPlan(now, cell); plan.AddCopy(task, storage, missingBytes) {
+		return plan
 	}
-	for index := range plan.candidates {
-		if candidate := &plan.candidates[index]; candidate.eviction != nil {
-			missingBytes -= plan.getOccupation(candidate).Load.Get(timeline.Storage)
-		}
-	}
-	if missingBytes > 0 { // No window waits for the storage of a job that ends by itself.
-		return nil
-	}
-	return plan
+	return nil
 }

@@ -8,27 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// findShortfall returns the first resource that budget lacks to run the task at
-// full power from start, or the power that is free if it lacks none.
-func findShortfall(budget *timeline.Timeline, start int64, task *ledgerpb.Task) lifecycle.Cause {
-	return findShortfallOf(budget, getRequestedGrant(start, task, timeline.Load{}))
-}
-
-// getRequestedGrant returns the task's full load and footprint, for as long as it needs them from start.
-func getRequestedGrant(start int64, task *ledgerpb.Task, footprint timeline.Load) timeline.Grant {
-	end := start + timeline.DivideUp(lifecycle.ComputeRemainingWork(start, task), task.Spec.Power) + lifecycle.GetPaddingTime(task)
-	return timeline.Grant{Start: start, End: end, Load: lifecycle.GetLoad(task.Spec).Plus(footprint)}
-}
-
-func findShortfallOf(budget *timeline.Timeline, grant timeline.Grant) lifecycle.Cause {
-	if free := budget.MinimumFree(grant.Start, grant.End); grant.Load.FitsIn(free) {
-		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, grant.Load.Power, free.Power)
-	}
-	shortfall, _ := budget.FindShortfall(grant)
-	cause, _ := lifecycle.ToCause(shortfall)
-	return cause
-}
-
 // findBlockingCause returns what keeps the task from running on cell as it requested.
 func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEntry, isAsRequested bool) lifecycle.Cause {
 	spec, budget := task.Spec, p.getBudget(now, task, cell)
@@ -41,8 +20,8 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 		// The budget contains the storage of the task's own reservation.
 		footprint.Set(timeline.Storage, 0)
 	}
-	requested := getRequestedGrant(start, task, footprint)
-	shortfall := findShortfallOf(budget, requested)
+	requested := lifecycle.GetRequestedGrant(start, task, footprint)
+	shortfall := lifecycle.FindShortfallOf(budget, requested)
 	if isAsRequested || shortfall.Reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		return shortfall
 	}

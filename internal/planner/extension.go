@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // Times, in milliseconds.
@@ -77,7 +78,7 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 		// The job needs power to handle its stop signal.
 		extraWork := task.ExtraWork
 		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
-		if _, isContinued := p.continueTask(now, task, preemptNone); !isContinued {
+		if _, isContinued := p.continueTask(now, task, preemption.LevelNone); !isContinued {
 			task.ExtraWork = extraWork
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // rebalancingAbortLead is how many milliseconds before its rejection a moving task returns to its own cell, if that can cover it again.
@@ -15,7 +16,7 @@ const rebalancingAbortLead = 2_000
 func (p *Planner) abortLateRebalancing(now int64, old *ledgerpb.Task) {
 	// The task holds its quota through the move until it has the new profile.
 	task := lifecycle.CopyTask(old)
-	if _, found := p.continueTask(now, task, preemptNone); found {
+	if _, found := p.continueTask(now, task, preemption.LevelNone); found {
 		task.Move = nil
 		_ = p.committer.CommitTasks(now, task)
 	}

@@ -238,7 +238,7 @@ func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
 	lifecycle.ReplaceProfile(now, task, nil)
 	task.Lease = nil
 	if !ledger.IsStopping(task) && mayExtendReservation(task) {
-		p.continueTask(now, task, preemptNone)
+		p.continueTask(now, task, preemption.LevelNone)
 	}
 }
 

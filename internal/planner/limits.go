@@ -36,8 +36,8 @@ func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell
 	}
 	if limits := ledger.ComputeCustomerLimits(record); !cell.Timeline.FitsLimits(limits, now) {
 		plan := p.newCellPlanOf(now, cell, p.state.PeekCellTasks(cell.Cell))
-		plan.shedToLimits(limits)
-		transaction.Tasks = plan.listRevisions()
+		plan.ShedToLimits(limits)
+		transaction.Tasks = plan.ListRevisions()
 	}
 	return p.committer.Commit(transaction)
 }

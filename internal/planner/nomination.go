@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -139,7 +140,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 
 	// 4. Preempt others.
 	if plan := p.considerPreemption(&search, rank, hasPrecedence, isUrgent); plan != nil {
-		return plan.nominateIncoming(task)
+		return p.nominateIncoming(now, plan, task)
 	}
 	if search.best != nil {
 		return search.nominateBest()
@@ -157,18 +158,18 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 // postpones others to start sooner: a critical one any job, and another only those of a lower rank.
 // Any other does so only if it is urgent,
 // is interrupted or worth the search, and nothing else fits. One that needs most of a cell may then also relocate.
-func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedence, isUrgent bool) *cellPlan {
+func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedence, isUrgent bool) *preemption.Plan {
 	task := s.task
-	delayLevel := preemptByDelay
+	delayLevel := preemption.LevelDelay
 	if rank != ledger.RankCritical && (s.best != nil || !isUrgent) {
-		delayLevel = preemptForShare
+		delayLevel = preemption.LevelShare
 	}
 	if s.best != nil {
 		minGain := task.Spec.Duration / minGainDivisor
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
 			return nil
 		}
-		if plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
+		if plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel); plan != nil && getEnd(plan.Incoming)+minGain < s.bestCost {
 			return plan
 		}
 		return nil
@@ -180,10 +181,10 @@ func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedenc
 	}
 	plan := p.findPreemptionPlan(s.now, task, s.now, rank, delayLevel)
 	if plan == nil && isUrgent && (rank >= ledger.RankExcess || isInterrupted) && estimates.GetSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
-		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByRelocation)
+		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemption.LevelRelocation)
 	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {
-		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByEviction)
+		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemption.LevelEviction)
 	}
 	return plan
 }
@@ -194,17 +195,16 @@ func (s *search) nominateBest() nomination {
 	return nomination{cell: s.best, profile: profile, cause: s.planner.findBlockingCause(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))}
 }
 
-// nominateIncoming proposes the plan's preemption, for the task that planPreemption has added.
-func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
-	victims := c.listRevisions()
-	c.removeIncoming()
-	start := max(c.now, task.Spec.EarliestStart)
-	cause := findShortfall(&c.budget, start, task)
-	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && c.incoming[0].Start > max(start, c.now+lifecycle.StartLead) {
+// nominateIncoming proposes the plan's preemption, for the task that AddTask has added.
+func (p *Planner) nominateIncoming(now int64, plan *preemption.Plan, task *ledgerpb.Task) nomination {
+	victims := plan.ListRevisions()
+	start := max(now, task.Spec.EarliestStart)
+	cause := plan.FindIncomingShortfall(task, start)
+	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && plan.Incoming[0].Start > max(start, now+lifecycle.StartLead) {
 		// The task waits for a footprint, or for what its victims still hold.
-		cause = c.planner.findBlockingCause(c.now, task, c.cell, false)
+		cause = p.findBlockingCause(now, task, p.fleet.cells.Get(plan.Cell.Name), false)
 	}
-	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: cause}
+	return nomination{cell: p.fleet.cells.Get(plan.Cell.Name), profile: plan.Incoming, victims: victims, cause: cause}
 }
 
 // nominateWait proposes that the search's task waits until start.

@@ -40,23 +40,10 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	return footprint
 }
 
-// getImmediateFootprint returns the part of occupation that must be vacant on cell now.
-// An advance reservation needs only its slot, since the slots bound the records of a cell.
-func getImmediateFootprint(now int64, task *ledgerpb.Task, cell *cellEntry, occupation timeline.Grant) timeline.Load {
-	footprint := occupation.Load
-	if !lifecycle.IsImmediate(now, occupation.Start) {
-		footprint = timeline.NewLoad(timeline.Slots, footprint.Get(timeline.Slots))
-	}
-	if task.Cell == cell.name {
-		footprint.Set(timeline.Slots, 0)
-	}
-	return footprint
-}
-
 // checkOccupancy returns why the task cannot have occupation on cell, although that fits
 // the cell's timeline: a job has outlasted its reservation, or other cells cannot store the copies.
 func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry, occupation timeline.Grant) (lifecycle.Cause, bool) {
-	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetAdmissibleFootprint()); shortfall.IsFound() {
+	if shortfall := lifecycle.GetImmediateFootprint(now, task, cell.Cell, occupation).FindShortfall(cell.GetAdmissibleFootprint()); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}
 	if shortfall := findStorageWait(now, &cell.Timeline, task, occupation); shortfall.IsFound() {

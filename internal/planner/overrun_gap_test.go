@@ -46,5 +46,5 @@ func TestJobWithoutRemainingWorkResumesWhenItsGapIsFreed(t *testing.T) {
 	if end := lifecycle.GetReservationEnd(s.tasks["job"]); end > s.now+minute {
 		violation = fmt.Errorf("the reservation ends in %d ms, expected at most a minute", end-s.now)
 	}
-	require.ExpectedFailure(t, "gap-outlasts-other-task", violation)
+	require.NoError(t, violation)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -74,7 +75,7 @@ type scratch struct {
 	profile, best []timeline.Grant
 	cursors       []queueCursor
 	tasks         []*ledgerpb.Task
-	plans         [2]cellPlan
+	plans         [2]preemption.Plan
 	prefetchKeys  ledger.PrefetchKeys
 	planIndex     int
 }

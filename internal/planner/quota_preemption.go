@@ -133,7 +133,7 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
-		if owner.lesseeIDs.Contains(candidate.id) {
+		if owner.lesseeIDs.Contains(candidate.id) || candidate.work == 0 && blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
 			return true
 		}
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
@@ -156,9 +156,9 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 }
 
 // claimQuota reports whether a started task can have its quota, and returns the next revisions of the tasks that yield it.
-func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
+func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemption.Level) ([]*ledgerpb.Task, bool) {
 	owner := p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemptNone {
+	if _, isBlocked := p.checkQuota(task, owner); !isBlocked || level == preemption.LevelNone {
 		return nil, !isBlocked
 	}
 	victims := p.planQuotaPreemption(now, task, owner).victims
@@ -176,7 +176,7 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 		requested = 1000 * ledger.GetQuotaDemand(task)[ledger.QuotaWork]
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
-	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: blockingCause})
+	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: blockingCause.WithReason(blockingCause.Reason)})
 	return task
 }
 

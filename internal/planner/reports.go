@@ -57,7 +57,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	}
 	if lifecycle.ComputeUncoveredWork(task) > 0 && mayExtendReservation(task) {
 		// Preemption reads the whole cell, so it is left to the task's retry, behind which no exit waits.
-		p.continueTask(now, task, preemptNone)
+		p.continueTask(now, task, preemption.LevelNone)
 	}
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }

@@ -59,17 +59,17 @@ func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell,
 }
 
 // delayPlanForSaves returns plan, which has added task, or one on the same cell in which task waits for the saves of its victims.
-func (p *Planner) delayPlanForSaves(plan *cellPlan, task *ledgerpb.Task, level preemptionLevel) *cellPlan {
-	now, cell, rank := plan.now, plan.cell, plan.rank
+func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledgerpb.Task, level preemption.Level) *preemption.Plan {
+	cell, rank := p.fleet.cells.Get(plan.Cell.Name), plan.Rank
 	var displaced []*ledgerpb.Task
-	if plan.droppedWork > 0 || cell.HasLeases() {
-		displaced = plan.listRevisions()
+	if plan.DroppedWork > 0 || cell.HasLeases() {
+		displaced = plan.ListRevisions()
 	}
-	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, plan.incoming, displaced))
+	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, plan.Incoming, displaced))
 	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
-		delayed.mayAwaitSlot = true
-		isFound := delayed.planPreemption(task, start, rank, level)
+		delayed.MayAwaitSlot = true
+		isFound := delayed.AddTask(task, start, rank, level)
 		if isFound {
 			plan = delayed
 			p.scratch.retainLastPlan()

@@ -104,7 +104,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 
 // speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
-	if old.Move != nil && (isCovered || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 {
+	if old.Move != nil && (isCovered || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 && !isInGap(now, old) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
@@ -127,6 +127,11 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested))
 	}
 	return p.committer.CommitTasks(now, task) == nil
+}
+
+// isInGap reports whether the task's reservation suspends it at now, and resumes it later. Its job may need that padding to exit.
+func isInGap(now int64, task *ledgerpb.Task) bool {
+	return ledger.FindSegment(task.Reservation, now) == nil && lifecycle.GetReservationEnd(task) > now
 }
 
 // resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it.

@@ -124,24 +124,15 @@ const (
 	// of its limits; see journal/full-fleet-speed.md. The index for that lasts for obligationLifetime.
 	unusablePercent    = 8
 	obligationLifetime = 10_000
-	// maxPreemptionRounds bounds how often a task is fitted again around the jobs that could not yield.
-	maxPreemptionRounds = 3
-	// A job that yields a part of an overcommit has fewer than maxInterruptedGrants, and halves that part until maxInterruptionAttempts; see journal/goodput-losses.md.
-	maxInterruptedGrants    = 12
-	maxInterruptionAttempts = 3
 	// An urgent task may postpone others if it is at most preemptingSizeClasses below a large one, or if the planner is idle.
 	preemptingSizeClasses = 4
 	// A task with precedence preempts others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
-	// maxPostponedVersion is the decision version from which a job is no longer postponed for ordinary tasks.
-	maxPostponedVersion = 16
 	// A job is relocated for a task with minRelocationRatio times its power, if it
 	// has minRelocationSlack and its data crosses the backplane in maxRelocationWireTime.
 	minRelocationRatio    = 3
 	minRelocationSlack    = 1_000
 	maxRelocationWireTime = 100
-	// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
-	relocationLoss = 10_000_000
 )
 
 // Moves away from a cut: journal/making-room.md and journal/transfer-heat.md.
@@ -162,9 +153,8 @@ const (
 
 // The shape of a profile: journal/margins.md and journal/weak-workloads.md.
 const (
-	// maxPadding bounds the padding of an extension, and cutPadding is added for the time that a cell has enforced a cut by itself.
+	// maxPadding bounds the padding of an extension.
 	maxPadding = 5_000
-	cutPadding = 300
 	// In a long backlog the finish margin is contendedStartMargin, or the duration over contendedStartDivisor if that is less.
 	contendedStartMargin  = 700
 	contendedStartDivisor = 32

@@ -1,21 +1,56 @@
-package planner
+package preemption
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
-	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// cellPlan is a tentative copy of one cell's reservations, for removing an overcommit.
+// These constants are measured in journal/making-room.md. Times are milliseconds.
+const (
+	// maxPreemptionRounds bounds how often a task is fitted again around the jobs that could not yield.
+	maxPreemptionRounds = 3
+	// A job that yields a part of an overcommit has fewer than maxInterruptedGrants, and halves that part until maxInterruptionAttempts; see journal/goodput-losses.md.
+	maxInterruptedGrants    = 12
+	maxInterruptionAttempts = 3
+	// maxPostponedVersion is the decision version from which a job is no longer postponed for ordinary tasks.
+	maxPostponedVersion = 16
+	// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
+	relocationLoss = 10_000_000
+	// cutPadding is added to a postponed profile, for the time that the cell has enforced a cut by itself.
+	cutPadding = 300
+	// minInterruption is the shortest suspension for which a job yields.
+	minInterruption = 500
+	// A preempted task evicts nothing for evictionDelay.
+	evictionDelay = 500
+)
+
+// Host is what a Plan needs of the planner, for one cell.
+type Host interface {
+	// NewDemand returns the demand of the task's remaining work on the cell.
+	NewDemand(now int64, task *ledgerpb.Task) timeline.Demand
+	// ComputeFinishMargin returns how long before its deadline the task's profile should end.
+	ComputeFinishMargin(task *ledgerpb.Task) int64
+	// ComputeRank returns the present rank of task, while incoming competes for the fleet.
+	ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank
+	// ComputeRelocatablePower returns the power of the jobs that other cells could take for incoming.
+	ComputeRelocatablePower(now int64, incoming *ledgerpb.Task) int64
+	// IsRelocatable reports whether task may be one of those jobs.
+	IsRelocatable(now int64, task, incoming *ledgerpb.Task) bool
+	// FitIncoming is budget.Fit for an incoming task. The profile also has its storage, on other cells only if needsCopies.
+	FitIncoming(now int64, task *ledgerpb.Task, budget *timeline.Timeline, demand *timeline.Demand, needsCopies bool) ([]timeline.Grant, bool)
+	// AddStopReserve lengthens profile, which budget contains, by the time that the task needs for its stop signal.
+	AddStopReserve(now int64, task *ledgerpb.Task, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant)
+	// AddCost counts work in the unit of commit.TickCost.
+	AddCost(cost int64)
+}
+
+// Plan is a tentative copy of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
 // free load. The plan resolves it in ascending order of lost work:
 //
@@ -23,38 +58,42 @@ import (
 //  2. It throttles or suspends started tasks that still finish in time.
 //  3. It takes the profile from started tasks, the least work for each watt first.
 //
-// Overrunning jobs yield before all others, and critical tasks after. Last, it gives back what the later
+// Critical tasks yield after all others. Last, it gives back what the later
 // steps made unnecessary.
-type cellPlan struct {
-	planner    *Planner
-	now        int64
-	cell       *cellEntry
+type Plan struct {
+	host Host
+	now  int64
+	Cell *ledger.Cell
+	// fixed and fit are buffers for a budget without the candidates that may yield, and for a profile.
+	fixed      timeline.Timeline
+	fit        []timeline.Grant
 	budget     timeline.Timeline
-	candidates []preemptionCandidate
+	candidates []candidateTask
 	// suspendedTasks are the instances without a profile.
 	suspendedTasks []*ledgerpb.Task
 	// grants is the storage of the candidates' original profiles.
 	grants []timeline.Grant
-	// incoming is the profile of the task that planPreemption has added, and incomingID its id.
-	incoming   []timeline.Grant
+	// Incoming is the profile of the task that AddTask has added, and incomingID its id.
+	Incoming   []timeline.Grant
 	incomingID uint64
-	// incomingOccupation is that task's footprint on the timeline.
-	incomingOccupation timeline.Grant
-	// changedCount counts the changed candidates. droppedWork sums the work done by
+	// IncomingOccupation is that task's footprint on the timeline.
+	IncomingOccupation timeline.Grant
+	// changedCount counts the changed candidates. DroppedWork sums the work done by
 	// those that have lost their profile, and droppedPeerWork leaves out those that rank may evict outright.
 	changedCount                 int
-	droppedWork, droppedPeerWork int64
-	rank                         ledgerpb.Rank
+	DroppedWork, droppedPeerWork int64
+	// Rank is that of the incoming task.
+	Rank ledgerpb.Rank
 	// extraPadding is added to the profiles of postponed candidates.
 	extraPadding int64
-	// mayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
-	mayAwaitSlot bool
-	// ignoresCopies leaves the storage of the incoming task on other cells to the caller.
-	ignoresCopies bool
+	// MayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
+	MayAwaitSlot bool
+	// IgnoresCopies leaves the storage of the incoming task on other cells to the caller.
+	IgnoresCopies bool
 }
 
-// preemptionCandidate is a task with a reservation on the cell.
-type preemptionCandidate struct {
+// candidateTask is a task with a reservation on the cell.
+type candidateTask struct {
 	task              *ledgerpb.Task
 	rank              ledgerpb.Rank
 	key               ledger.SheddingKey
@@ -76,24 +115,16 @@ type preemptionCandidate struct {
 	isDropped bool
 }
 
-// newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless retainLastPlan has taken that.
-func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
-	return p.newCellPlanOf(now, cell, cell.Tasks())
-}
-
-// retainLastPlan makes the last plan valid until the next call.
-func (s *scratch) retainLastPlan() { s.planIndex = 1 - s.planIndex }
-
-func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *cellPlan {
-	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
-	p.scratch.tasks = tasks
-	p.prefetchRecords(tasks)
-	plan := &p.scratch.plans[p.scratch.planIndex]
-	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, candidates: plan.candidates[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
-	plan.budget.CopyFrom(&cell.Timeline, now)
-	grants := plan.grants[:0]
+// Reset makes the plan a copy of cell, whose tasks are given, and reuses its storage.
+func (c *Plan) Reset(host Host, now int64, cell *ledger.Cell, tasks []*ledgerpb.Task) {
+	*c = Plan{
+		host: host, now: now, Cell: cell,
+		budget: c.budget, fixed: c.fixed, fit: c.fit, candidates: c.candidates[:0], suspendedTasks: c.suspendedTasks[:0], grants: c.grants,
+	}
+	c.budget.CopyFrom(&cell.Timeline, now)
+	grants := c.grants[:0]
 	for _, task := range tasks {
-		first, isResident := len(grants), task.Cell == cell.name
+		first, isResident := len(grants), task.Cell == cell.Name
 		if isResident {
 			grants = lifecycle.AppendGrants(grants, task.Reservation, now)
 		} else {
@@ -102,45 +133,24 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 			grants = lifecycle.AppendGrants(grants, []*ledgerpb.Segment{{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat}}, now)
 		}
 		if profile := slices.Clip(grants[first:]); len(profile) > 0 {
-			plan.candidates = append(plan.candidates, preemptionCandidate{
+			c.candidates = append(c.candidates, candidateTask{
 				task: task, original: profile, profile: profile,
 				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
 			})
 		} else if isResident && ledger.IsStarted(task) && task.Lease == nil {
-			plan.suspendedTasks = append(plan.suspendedTasks, task)
+			c.suspendedTasks = append(c.suspendedTasks, task)
 		}
 	}
-	plan.grants = grants
-	p.committer.AddCost(1 + int64(len(plan.candidates)/4))
-	return plan
-}
-
-// prefetchRecords loads what a plan reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
-func (p *Planner) prefetchRecords(tasks []*ledgerpb.Task) {
-	for _, task := range tasks {
-		prefetch.Struct(task)
-	}
-	for _, task := range tasks {
-		prefetch.Struct(task.Spec)
-		prefetch.String(task.Tenant)
-		prefetch.Slice(task.Reservation)
-		prefetch.Struct(&task.Decision.Version)
-	}
-	keys := &p.scratch.prefetchKeys
-	keys.Reset()
-	for _, task := range tasks {
-		prefetch.Structs(task.Reservation[max(0, len(task.Reservation)-1):])
-		keys.Tenants = append(keys.Tenants, hashindex.HashName(task.Tenant))
-	}
-	p.PrefetchIndexes(keys)
+	c.grants = grants
+	c.host.AddCost(1 + int64(len(c.candidates)/4))
 }
 
 // maxExactSheddingCost bounds the product of the limits and the candidates, because each candidate walks every
 // limit several times. Beyond it, the plan has coarser limits, and later ticks hand out the load that it leaves free.
 const maxExactSheddingCost = 16_384
 
-// shedToLimits changes the plan to fit limits.
-func (c *cellPlan) shedToLimits(limits []timeline.Limit) {
+// ShedToLimits changes the plan to fit limits.
+func (c *Plan) ShedToLimits(limits []timeline.Limit) {
 	c.budget.SetLimits(limits)
 	if len(limits)*len(c.candidates) > maxExactSheddingCost {
 		c.budget.CoarsenLimits()
@@ -155,21 +165,21 @@ func (c *cellPlan) shedToLimits(limits []timeline.Limit) {
 }
 
 // resolveOvercommit changes candidates until the plan fits, and reports whether it does.
-func (c *cellPlan) resolveOvercommit() bool {
-	var conflicting []*preemptionCandidate
+func (c *Plan) resolveOvercommit() bool {
+	var conflicting []*candidateTask
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.canReschedule && c.isInOvercommit(candidate) {
 			candidate.key = ledger.NewSheddingKey(candidate.task, candidate.rank)
 			conflicting = append(conflicting, candidate)
 		}
 	}
-	slices.SortStableFunc(conflicting, func(a, b *preemptionCandidate) int { return a.key.Compare(b.key) })
-	compareRank := func(candidate *preemptionCandidate, rank ledgerpb.Rank) int { return cmp.Compare(candidate.rank, rank) }
+	slices.SortStableFunc(conflicting, func(a, b *candidateTask) int { return a.key.Compare(b.key) })
+	compareRank := func(candidate *candidateTask, rank ledgerpb.Rank) int { return cmp.Compare(candidate.rank, rank) }
 	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, ledger.RankExcessBatch, compareRank)
 	criticalIndex, _ := slices.BinarySearchFunc(conflicting, ledger.RankCritical, compareRank)
 	c.revokeReservations(conflicting[:ordinaryIndex])
 	c.dropTasks(conflicting[:ordinaryIndex])
-	for _, group := range [][]*preemptionCandidate{conflicting[ordinaryIndex:criticalIndex], conflicting[criticalIndex:]} {
+	for _, group := range [][]*candidateTask{conflicting[ordinaryIndex:criticalIndex], conflicting[criticalIndex:]} {
 		c.revokeReservations(group)
 		c.postponeTasks(group)
 		c.dropTasks(group)
@@ -187,17 +197,17 @@ func (c *cellPlan) resolveOvercommit() bool {
 	return true
 }
 
-func (c *cellPlan) isInOvercommit(candidate *preemptionCandidate) bool {
+func (c *Plan) isInOvercommit(candidate *candidateTask) bool {
 	return slices.ContainsFunc(candidate.profile, c.hasConflict)
 }
 
-func (c *cellPlan) hasConflict(grant timeline.Grant) bool {
+func (c *Plan) hasConflict(grant timeline.Grant) bool {
 	shortfall, _ := c.budget.FindConflict(grant)
 	return shortfall.IsFound()
 }
 
 // relieveOvercommit calls yield for each candidate of group that is selected and in an overcommit, until the plan fits.
-func (c *cellPlan) relieveOvercommit(group []*preemptionCandidate, isSelected func(*preemptionCandidate) bool, yield func(*preemptionCandidate)) {
+func (c *Plan) relieveOvercommit(group []*candidateTask, isSelected func(*candidateTask) bool, yield func(*candidateTask)) {
 	_, isOvercommitted := c.budget.FindOvercommit(c.now)
 	for _, candidate := range group {
 		if isOvercommitted && isSelected(candidate) && c.isInOvercommit(candidate) {
@@ -207,26 +217,26 @@ func (c *cellPlan) relieveOvercommit(group []*preemptionCandidate, isSelected fu
 	}
 }
 
-func (c *cellPlan) setProfile(candidate *preemptionCandidate, profile []timeline.Grant) {
+func (c *Plan) setProfile(candidate *candidateTask, profile []timeline.Grant) {
 	c.budget.RemoveProfile(candidate.profile)
 	c.budget.AddProfile(profile)
 	candidate.profile, candidate.isChanged = profile, true
 }
 
-func (c *cellPlan) revokeReservations(group []*preemptionCandidate) {
-	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return !candidate.isRunning }, func(candidate *preemptionCandidate) { c.setProfile(candidate, nil) })
+func (c *Plan) revokeReservations(group []*candidateTask) {
+	c.relieveOvercommit(group, func(candidate *candidateTask) bool { return !candidate.isRunning }, func(candidate *candidateTask) { c.setProfile(candidate, nil) })
 }
 
 // dropOption is what dropTasks compares of a candidate.
 type dropOption struct {
-	candidate *preemptionCandidate
+	candidate *candidateTask
 	// order is lower for a lower class, then for a lower priority, and then for a job that may be suspended.
 	order       int
 	loss, power int64
 }
 
 // dropTasks takes the profile from running candidates until none that can lose it is in an overcommit.
-func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
+func (c *Plan) dropTasks(group []*candidateTask) {
 	step, isOvercommitted := c.budget.FindOvercommit(c.now)
 	if !isOvercommitted {
 		return
@@ -234,7 +244,7 @@ func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 	options := c.listDropOptions(group)
 	for ; isOvercommitted && len(options) > 0; step, isOvercommitted = c.budget.FindOvercommit(step.Start) {
 		excess := max(-step.Free().Power, -step.Free().Heat)
-		victimIndex, lowestLossPerWatt := 0, int64(Never)
+		victimIndex, lowestLossPerWatt := 0, int64(timeline.Forever)
 		for index := 0; index < len(options) && options[index].order == options[0].order; index++ {
 			if lossPerWatt := options[index].loss / min(excess, options[index].power); lossPerWatt < lowestLossPerWatt {
 				victimIndex, lowestLossPerWatt = index, lossPerWatt
@@ -249,7 +259,7 @@ func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 }
 
 // listDropOptions returns the candidates of group that can still lose their profile, in ascending order.
-func (c *cellPlan) listDropOptions(group []*preemptionCandidate) (options []dropOption) {
+func (c *Plan) listDropOptions(group []*candidateTask) (options []dropOption) {
 	for _, candidate := range group {
 		if spec := candidate.task.Spec; candidate.canLoseProfile && !candidate.isDropped {
 			order := int(candidate.rank)<<8 + int(spec.Priority)<<1 + lifecycle.CompareBools(spec.ForbidSuspension, false)
@@ -261,20 +271,20 @@ func (c *cellPlan) listDropOptions(group []*preemptionCandidate) (options []drop
 }
 
 // dropCandidate takes the profile from a running candidate, from its first overcommit on.
-func (c *cellPlan) dropCandidate(candidate *preemptionCandidate) {
+func (c *Plan) dropCandidate(candidate *candidateTask) {
 	_, overcommit := c.findFirstOvercommit(candidate.profile)
-	c.setProfile(candidate, preemption.TruncateProfile(candidate.profile, overcommit.Start))
+	c.setProfile(candidate, TruncateProfile(candidate.profile, overcommit.Start))
 	candidate.isDropped = true
 }
 
 // estimateLoss returns the work that a running candidate risks with its profile.
 // What it could not take to another cell counts twice, because fewer outcomes preserve it.
-func (c *cellPlan) estimateLoss(candidate *preemptionCandidate) int64 {
+func (c *Plan) estimateLoss(candidate *candidateTask) int64 {
 	if candidate.isRelocatable {
 		return relocationLoss
 	}
 	kind := lifecycle.InterruptionMove
-	if candidate.task.Spec.Exec != nil && candidate.task.Spec.ForbidSuspension && (len(c.incoming) == 0 || !preemption.CanSave(c.now, candidate.task)) {
+	if candidate.task.Spec.Exec != nil && candidate.task.Spec.ForbidSuspension && (len(c.Incoming) == 0 || !CanSave(c.now, candidate.task)) {
 		kind = lifecycle.InterruptionFence
 	}
 	return 1 + ledger.EstimateWorkDone(candidate.task, c.now) + lifecycle.EstimateLostWork(c.now, candidate.task, kind)
@@ -282,7 +292,7 @@ func (c *cellPlan) estimateLoss(candidate *preemptionCandidate) int64 {
 
 // restoreCandidate gives a changed candidate its original profile if that fits again,
 // or else any profile if it has none, and counts what remains.
-func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
+func (c *Plan) restoreCandidate(candidate *candidateTask) {
 	c.budget.RemoveProfile(candidate.profile)
 	c.budget.AddProfile(candidate.original)
 	changed := candidate.profile
@@ -302,15 +312,15 @@ func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
 }
 
 // countLoss adds the work that a candidate loses to the plan's totals.
-func (c *cellPlan) countLoss(candidate *preemptionCandidate, work int64) {
-	c.droppedWork += work
-	if !candidate.isRelocatable && (candidate.rank > ledger.RankDominant && c.rank != ledger.RankCritical || candidate.rank == c.rank) {
+func (c *Plan) countLoss(candidate *candidateTask, work int64) {
+	c.DroppedWork += work
+	if !candidate.isRelocatable && (candidate.rank > ledger.RankDominant && c.Rank != ledger.RankCritical || candidate.rank == c.Rank) {
 		c.droppedPeerWork += work
 	}
 }
 
-// listRevisions returns the next revisions of the candidates that the plan has changed.
-func (c *cellPlan) listRevisions() []*ledgerpb.Task {
+// ListRevisions returns the next revisions of the candidates that the plan has changed.
+func (c *Plan) ListRevisions() []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.isChanged {
@@ -321,15 +331,15 @@ func (c *cellPlan) listRevisions() []*ledgerpb.Task {
 }
 
 // newClaim returns the claim of the incoming task, or else of the cell's limits, with the quantities of report.
-func (c *cellPlan) newClaim(report lifecycle.Cause) preemption.Claim {
-	if c.rank == ledgerpb.Rank_RANK_UNSPECIFIED {
-		return preemption.Claim{Cause: preemption.CauseLimit, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)}
+func (c *Plan) newClaim(report lifecycle.Cause) Claim {
+	if c.Rank == ledgerpb.Rank_RANK_UNSPECIFIED {
+		return Claim{Cause: CauseLimit, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)}
 	}
-	return preemption.Claim{Cause: preemption.CausePreemption, BeneficiaryID: c.incomingID, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)}
+	return Claim{Cause: CausePreemption, BeneficiaryID: c.incomingID, Report: report.WithReason(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)}
 }
 
-func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate) *ledgerpb.Task {
-	if ledger.IsStarted(candidate.task) && candidate.task.Cell != c.cell.name {
+func (c *Plan) reviseCandidate(candidate *candidateTask) *ledgerpb.Task {
+	if ledger.IsStarted(candidate.task) && candidate.task.Cell != c.Cell.Name {
 		return lifecycle.WithoutMove(candidate.task)
 	}
 	task := lifecycle.CopyTask(candidate.task)
@@ -339,10 +349,10 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate) *ledgerpb.Tas
 		return task
 	}
 	c.budget.RemoveProfile(candidate.profile)
-	claim := c.newClaim(findShortfall(&c.budget, candidate.original[0].Start, task))
+	claim := c.newClaim(lifecycle.FindShortfall(&c.budget, candidate.original[0].Start, task))
 	c.budget.AddProfile(candidate.profile)
 	if !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension && !ledger.HasJobExited(task) {
-		preemption.Evict(c.now, task, claim)
+		Evict(c.now, task, claim)
 		return task
 	}
 	lifecycle.ReplaceProfile(c.now, task, candidate.profile)
@@ -351,11 +361,11 @@ func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate) *ledgerpb.Tas
 		return task
 	}
 	if candidate.isDropped {
-		preemption.RecordClaim(c.now, task, claim)
+		RecordClaim(c.now, task, claim)
 	}
 	// If it is too late for a deferral, the next Tick moves the task or rejects it.
 	if len(candidate.profile) > 0 || c.now < lifecycle.ComputeExpiry(task) || c.now >= lifecycle.ComputeLatestStart(task) {
-		preemption.DeferOrStop(c.now, task, claim)
+		DeferOrStop(c.now, task, claim)
 	}
 	return task
 }

@@ -1,4 +1,4 @@
-package planner
+package preemption
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
-	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -19,30 +18,30 @@ import (
 
 // addOccupants completes the candidates of the plan for a task that needs footprint. It adds the
 // instances without a profile, and the advance reservations that only hold storage on the cell.
-func (c *cellPlan) addOccupants(footprint timeline.Load) {
+func (c *Plan) addOccupants(footprint timeline.Load) {
 	for _, task := range c.suspendedTasks {
-		c.candidates = append(c.candidates, preemptionCandidate{task: task, isRunning: true})
+		c.candidates = append(c.candidates, candidateTask{task: task, isRunning: true})
 	}
 	if footprint.Get(timeline.Storage) == 0 {
 		return
 	}
-	for task := range c.cell.StorageReservations() {
-		if task.Cell != c.cell.name {
-			c.candidates = append(c.candidates, preemptionCandidate{task: task})
+	for task := range c.Cell.StorageReservations() {
+		if task.Cell != c.Cell.Name {
+			c.candidates = append(c.candidates, candidateTask{task: task})
 		}
 	}
 }
 
 // getOccupation returns what evicting the candidate frees on the cell. The object of an instance keeps its storage.
-func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant {
+func (c *Plan) getOccupation(candidate *candidateTask) timeline.Grant {
 	if ledger.IsStarted(candidate.task) {
-		return ledger.GetOccupation(candidate.task, c.cell.name)
+		return ledger.GetOccupation(candidate.task, c.Cell.Name)
 	}
 	occupation := ledger.GetOccupation(candidate.task, candidate.task.Cell)
-	if candidate.task.Cell != c.cell.name {
+	if candidate.task.Cell != c.Cell.Name {
 		occupation.Load = timeline.Load{}
 	}
-	if slices.Contains(candidate.task.StorageCells, c.cell.name) {
+	if slices.Contains(candidate.task.StorageCells, c.Cell.Name) {
 		occupation.Load.Add(timeline.Storage, ledger.ComputeReservedBytes(candidate.task.Spec))
 	}
 	return occupation
@@ -50,15 +49,15 @@ func (c *cellPlan) getOccupation(candidate *preemptionCandidate) timeline.Grant 
 
 // evictCandidates evicts candidates until the plan has capacity for occupation, both on its
 // timeline and at present, and reports whether it has.
-func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
-	immediateFootprint, vacancy := getImmediateFootprint(c.now, task, c.cell, occupation), c.cell.GetAdmissibleFootprint()
-	if c.mayAwaitSlot && !lifecycle.IsImmediate(c.now, occupation.Start) {
+func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
+	immediateFootprint, vacancy := lifecycle.GetImmediateFootprint(c.now, task, c.Cell, occupation), c.Cell.GetAdmissibleFootprint()
+	if c.MayAwaitSlot && !lifecycle.IsImmediate(c.now, occupation.Start) {
 		vacancy.Add(timeline.Slots, ledger.MaxSlotWaiters)
 	}
 	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Get(timeline.Slots) <= vacancy.Get(timeline.Slots)
 	for {
 		shortfall, time := c.budget.FindShortfall(occupation)
-		getRelief := func(candidate *preemptionCandidate) timeline.Load {
+		getRelief := func(candidate *candidateTask) timeline.Load {
 			if held := c.getOccupation(candidate); held.Start <= time && time < held.End {
 				return held.Load
 			}
@@ -77,7 +76,7 @@ func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Gran
 		vacancy = vacancy.Plus(c.getImmediateRelief(victim))
 		var profile []timeline.Grant
 		if victim.isEvictionScheduled = canSchedule && victim.isRunning; victim.isEvictionScheduled {
-			profile = preemption.TruncateProfile(victim.profile, occupation.Start)
+			profile = TruncateProfile(victim.profile, occupation.Start)
 		}
 		c.setProfile(victim, profile)
 		c.budget.RemoveGrant(c.getOccupation(victim))
@@ -86,7 +85,7 @@ func (c *cellPlan) evictCandidates(task *ledgerpb.Task, occupation timeline.Gran
 }
 
 // getImmediateRelief returns what evicting the candidate adds to the cell's vacancy.
-func (c *cellPlan) getImmediateRelief(candidate *preemptionCandidate) timeline.Load {
+func (c *Plan) getImmediateRelief(candidate *candidateTask) timeline.Load {
 	footprint := c.getOccupation(candidate).Load
 	if !ledger.IsStarted(candidate.task) {
 		return timeline.NewLoad(timeline.Slots, footprint.Get(timeline.Slots))
@@ -95,10 +94,10 @@ func (c *cellPlan) getImmediateRelief(candidate *preemptionCandidate) timeline.L
 }
 
 // chooseEvictionVictim returns the candidate of the lowest class that loses the least work for its relief of shortfall, or nil.
-func (c *cellPlan) chooseEvictionVictim(shortfall timeline.Shortfall, getRelief func(*preemptionCandidate) timeline.Load) *preemptionCandidate {
-	var victim *preemptionCandidate
+func (c *Plan) chooseEvictionVictim(shortfall timeline.Shortfall, getRelief func(*candidateTask) timeline.Load) *candidateTask {
+	var victim *candidateTask
 	var victimCost int64
-	c.planner.committer.AddCost(1 + int64(len(c.candidates)/16))
+	c.host.AddCost(1 + int64(len(c.candidates)/16))
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
 		if !candidate.canEvict || candidate.eviction != nil {
@@ -117,7 +116,7 @@ func (c *cellPlan) chooseEvictionVictim(shortfall timeline.Shortfall, getRelief 
 }
 
 // estimateEvictionLoss returns the work that the candidate has done since its checkpoint.
-func (c *cellPlan) estimateEvictionLoss(candidate *preemptionCandidate) int64 {
+func (c *Plan) estimateEvictionLoss(candidate *candidateTask) int64 {
 	if !candidate.isRunning {
 		return 0
 	}
@@ -125,7 +124,7 @@ func (c *cellPlan) estimateEvictionLoss(candidate *preemptionCandidate) int64 {
 }
 
 // countEvictions adds the evicted candidates to the plan's totals.
-func (c *cellPlan) countEvictions() {
+func (c *Plan) countEvictions() {
 	for index := range c.candidates {
 		if candidate := &c.candidates[index]; candidate.eviction != nil {
 			c.changedCount++
@@ -135,21 +134,38 @@ func (c *cellPlan) countEvictions() {
 }
 
 // findVacancyEnd returns until when a running candidate can stay without taking memory that is reserved for another task.
-func (c *cellPlan) findVacancyEnd(candidate *preemptionCandidate) int64 {
+func (c *Plan) findVacancyEnd(candidate *candidateTask) int64 {
 	occupation := c.getOccupation(candidate)
-	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: Never, Load: timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))})
+	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: timeline.Forever, Load: timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))})
 	return end
 }
 
 // reviseEvictedCandidate evicts task, the next revision of candidate, or schedules that.
-func (c *cellPlan) reviseEvictedCandidate(candidate *preemptionCandidate, task *ledgerpb.Task) {
+func (c *Plan) reviseEvictedCandidate(candidate *candidateTask, task *ledgerpb.Task) {
 	// What the incoming task leaves of the resource was less than the candidate's part of it.
 	requested := c.getOccupation(candidate).Load.Get(candidate.eviction.Resource)
 	report, _ := lifecycle.ToCause(timeline.Shortfall{Resource: candidate.eviction.Resource, Requested: requested, Available: requested - candidate.eviction.GetDeficit()})
 	if candidate.isEvictionScheduled && !ledger.IsStopping(task) {
 		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
-		preemption.ScheduleEviction(c.now, task, c.newClaim(report))
+		ScheduleEviction(c.now, task, c.newClaim(report))
 	} else {
-		preemption.Evict(c.now, task, c.newClaim(report))
+		Evict(c.now, task, c.newClaim(report))
 	}
+}
+
+// AddCopy evicts instances until the cell can hold storage for a copy of a critical task, and reports whether that frees missingBytes.
+func (c *Plan) AddCopy(task *ledgerpb.Task, storage timeline.Grant, missingBytes int64) bool {
+	c.Rank, c.incomingID = ledger.RankCritical, task.Id
+	c.addOccupants(timeline.Load{})
+	c.candidates = slices.DeleteFunc(c.candidates, func(candidate candidateTask) bool { return !candidate.isRunning })
+	c.classifyCandidates(task, storage.Start, LevelEviction)
+	if !c.evictCandidates(task, storage) {
+		return false
+	}
+	for index := range c.candidates {
+		if candidate := &c.candidates[index]; candidate.eviction != nil {
+			missingBytes -= c.getOccupation(candidate).Load.Get(timeline.Storage)
+		}
+	}
+	return missingBytes <= 0 // No window waits for the storage of a job that ends by itself.
 }
