@@ -221,6 +221,10 @@ func (c *contentionChecker) fitsBesideCriticalTasks(task *ledgerpb.Task) bool {
 	cells := slices.DeleteFunc(listByKey(c.shard.cells), func(cell *ledgerpb.Cell) bool {
 		return cell.Draining || len(cell.MaintenanceWindows) > 0 || cell.Quarantine != nil
 	})
+	// While most cells are in maintenance, too few remain for the copies of a task with data.
+	if 2*len(cells) < len(c.shard.cells) && (task.Spec.Exec != nil || task.Spec.StateBytes > 0) {
+		return false
+	}
 	spec, all := task.Spec, c.sumCriticalDemand(task, func(*ledgerpb.Task) bool { return true })
 	sharePercent := int64(len(cells)) * min(maxCriticalPercent, 100/c.tenantCount)
 	if all.power >= cellPower/100*sharePercent || all.memoryBytes >= memoryBytes/100*sharePercent {
