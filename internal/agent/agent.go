@@ -109,6 +109,9 @@ type agent struct {
 	// allowedMillicores sums the allowances of the cells, and imageSlot is the semaphore of acquirePower.
 	allowedMillicores atomic.Int64
 	imageSlot         chan struct{}
+	bulkPacer         bulkPacer
+	// linkAllowance is the time.Duration that a session last added to its timeouts.
+	linkAllowance atomic.Int64
 	// renewalDue asks for an early check of the credentials.
 	renewalDue wait.Signal
 	// goroutines tracks everything that Run waits for.

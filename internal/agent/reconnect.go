@@ -22,7 +22,18 @@ const (
 	maxTimeoutGrowth = 3 * time.Second
 	// timeoutSeriesGap is the time without a timeout that ends a series.
 	timeoutSeriesGap = 30 * time.Second
+	// One in longAttemptPeriod attempts in a row gets longConnectTimeout, in case the round trip has grown beyond the others' timeout.
+	longAttemptPeriod  = 8
+	longConnectTimeout = 10 * time.Second
 )
+
+// computeConnectTimeout returns the timeout of the attempt after timeoutCount timeouts in a row, before any extension.
+func computeConnectTimeout(timeoutCount int) time.Duration {
+	if timeoutCount%longAttemptPeriod == longAttemptPeriod-1 {
+		return longConnectTimeout
+	}
+	return connectTimeout
+}
 
 // reconnector chooses the server, the delay and the timeouts of a session's next attempt.
 //
@@ -43,6 +54,8 @@ type reconnector struct {
 	leader       string
 	isRedirected bool
 	failureCount int
+	// timeoutCount counts the attempts that have timed out since a server answered.
+	timeoutCount int
 	// unreachableLeader is the last leader, or a server that another named, if it did not answer. The next server that answers relays the session to it.
 	unreachableLeader string
 	// redirector is the server whose redirect is being followed, unless it has already declined to relay to that address.
@@ -101,6 +114,11 @@ func (r *reconnector) getSessionGrowth(isRelayed bool) time.Duration {
 
 // recordResult updates what is known about the server of the last attempt.
 func (r *reconnector) recordResult(last attemptResult) {
+	if last.wasConnected || last.redirect != "" {
+		r.timeoutCount = 0
+	} else if last.hasTimedOut {
+		r.timeoutCount++
+	}
 	if last.wasConnected {
 		r.leader = r.address
 	}

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,29 +15,30 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/progress"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
-	// leaderTimeout ends a session whose leader has missed heartbeats. The reconnector extends it in a large shard.
+	// leaderTimeout ends a session on which no byte arrives. The reconnector extends it in a large shard, and linkTimer on a slow link.
 	leaderTimeout = agentpb.MaxHeartbeatInterval + agentpb.HeartbeatInterval
 	// After heartbeatReplyInterval milliseconds without a request, the next response is answered
 	// with an empty one. A heartbeat on a timer of its own would double an idle agent's wake-ups.
 	heartbeatReplyInterval = 300
-	// connectTimeout bounds the wait for a server's first response.
+	// connectTimeout replaces leaderTimeout until a server's first response.
 	connectTimeout = 2 * time.Second
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// A batch ends with the item that takes it to maxBatchBytes.
 	maxBatchBytes = 4 << 20
+	// maxHeldDigests keeps a request within the size of a message. Further cells get their whole schedules.
+	maxHeldDigests = 2 << 20
 	// registrationRetryDelay follows a refused registration.
 	registrationRetryDelay = 5 * time.Second
 	// duplicateRetryDelay replaces it while another process has the cell, which may be a dead one whose disk was replaced.
 	duplicateRetryDelay = 500 * time.Millisecond
 )
-
-var errLeaderTimeout = errors.New("the server is silent")
 
 // session keeps a stream open to the leader of one shard, for all of the process's cells in that shard.
 type session struct {
@@ -43,6 +46,9 @@ type session struct {
 	shard uint32
 	cells []*cell
 	clock ledgerClock
+	timer linkTimer
+	// addresses maps the name of a cell to its transfer address.
+	addresses sync.Map
 	// connection leads to the current server, or the last.
 	connection  atomic.Pointer[grpc.ClientConn]
 	reconnector *reconnector
@@ -88,7 +94,7 @@ func (a *agent) startSessions() {
 	request.PreviousShards, request.RegistrationTimes = a.readPreviousShards()
 	for failureCount, firstIndex := 0, rand.N(1<<16); shards == nil; failureCount++ {
 		var err error
-		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), request); err != nil {
+		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), request, computeConnectTimeout(failureCount)); err != nil {
 			a.logConnectionFailure(failureCount, "locate platforms", err)
 			if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 				return
@@ -117,14 +123,14 @@ func (a *agent) startSessions() {
 	}
 }
 
-func (a *agent) locatePlatforms(address string, request *agentpb.LocatePlatformsRequest) ([]uint32, error) {
-	connection, err := a.dialServer(address)
+func (a *agent) locatePlatforms(address string, request *agentpb.LocatePlatformsRequest, timeout time.Duration) ([]uint32, error) {
+	watchdog, ctx, cancel := progress.StartWatchdog(a.ctx, timeout)
+	defer cancel()
+	connection, err := a.dialServer(address, progress.ObserveDial(a.measureDial(&linkTimer{}, watchdog, timeout), watchdog.RecordProgress))
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
-	defer cancel()
 	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, request)
 	if err == nil && len(response.Shards) != len(request.Platforms) {
 		return nil, fmt.Errorf("server %s returned %d shards for %d platforms", address, len(response.Shards), len(request.Platforms))
@@ -146,7 +152,7 @@ func (s *session) run() {
 		address := s.reconnector.address
 		s.isRelayed = false
 		redirect, err := s.runStream(address)
-		result := attemptResult{wasConnected: s.isConnected, wasRelayed: s.isRelayed, redirect: redirect, hasTimedOut: errors.Is(err, errLeaderTimeout)}
+		result := attemptResult{wasConnected: s.isConnected, wasRelayed: s.isRelayed, redirect: redirect, hasTimedOut: errors.Is(err, progress.ErrTimeout)}
 		if s.isConnected {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
@@ -167,7 +173,7 @@ func (s *session) run() {
 
 // runStream serves one stream until it fails or is redirected.
 func (s *session) runStream(address string) (redirect string, err error) {
-	connection, err := s.agent.dialServer(address)
+	connection, err := s.agent.dialServer(address, s.agent.Dial)
 	if err != nil {
 		return "", err
 	}
@@ -175,12 +181,19 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.connection.Store(connection)
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	ctx, cancel := context.WithCancelCause(s.agent.ctx)
-	defer cancel(nil)
 	extension := s.reconnector.drawTimeoutExtension()
-	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errLeaderTimeout) })
-	defer watchdog.Stop()
-	stream, err := s.agent.openSession(ctx, address)
+	timeout := computeConnectTimeout(s.reconnector.timeoutCount) + extension + s.reconnector.getTimeoutGrowth()
+	watchdog, ctx, cancel := progress.StartWatchdog(s.agent.ctx, timeout+s.timer.getAllowance())
+	defer cancel()
+	// A response that takes long to arrive must not leave the leader without heartbeats.
+	var firstByteAt int64
+	stream, err := s.agent.openSession(ctx, address, progress.ObserveDial(s.agent.measureDial(&s.timer, watchdog, timeout), func() {
+		watchdog.RecordProgress()
+		now := s.agent.getTime()
+		if firstByteAt = cmp.Or(firstByteAt, now); now-max(firstByteAt, s.sentAt.Load()) >= agentpb.MaxHeartbeatInterval.Milliseconds() {
+			s.queued.Notify()
+		}
+	}))
 	if err != nil {
 		return "", errors.Join(context.Cause(ctx), err)
 	}
@@ -188,13 +201,15 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.reports, s.unregistered = nil, slices.Clone(s.cells)
 	s.mutex.Unlock()
 	openedAt, record := s.agent.getTime(), s.agent.registeredRecord.Load()
-	sender.Go(func() { s.sendRequests(ctx, stream) })
+	state := newStreamState(s.cells)
+	sender.Go(func() { s.sendRequests(ctx, stream, state) })
 	var joiner agentpb.UpdateJoiner
 	var specs agentpb.SpecCache
 	for {
 		response := &agentpb.SessionResponse{}
+		firstByteAt = 0
 		err := stream.RecvMsg(response)
-		watchdog.Stop()
+		watchdog.Suspend()
 		if err != nil {
 			return "", errors.Join(context.Cause(ctx), err)
 		}
@@ -217,7 +232,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 					return "", err
 				}
 			}
-			s.applyResponse(ctx, response, &joiner)
+			s.applyResponse(ctx, response, &joiner, state)
 		}
 		if response.Redirect != nil {
 			return response.Redirect.Address, nil
@@ -228,22 +243,25 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if s.agent.getTime()-s.sentAt.Load() >= heartbeatReplyInterval {
 			s.queued.Notify()
 		}
-		watchdog.Reset(leaderTimeout + extension + s.reconnector.getSessionGrowth(s.isRelayed))
+		watchdog.SetTimeout(leaderTimeout + extension + s.reconnector.getSessionGrowth(s.isRelayed) + s.timer.getAllowance())
 	}
 }
 
 // sendRequests runs until the stream fails, which its receiver also observes.
-func (s *session) sendRequests(ctx context.Context, stream messageStream) {
+func (s *session) sendRequests(ctx context.Context, stream messageStream, state *streamState) {
 	request := &agentpb.SessionRequest{
 		Shard: s.shard, RegisteredAt: s.registeredAt.Load(), UnreachableAddress: s.reconnector.unreachableLeader,
 	}
 	for {
-		s.fillRequest(request)
+		s.fillRequest(request, state)
 		if stream.SendMsg(request) != nil {
 			return
 		}
 		s.sentAt.Store(s.agent.getTime())
 		delayNextBatch(len(request.Reports), maxBatchDelay)
+		if delay := s.timer.getBatchDelay(); delay > 0 && len(request.Reports) > 0 {
+			wait.Sleep(ctx, delay)
+		}
 		request = &agentpb.SessionRequest{}
 		select {
 		case <-s.queued:
@@ -253,17 +271,28 @@ func (s *session) sendRequests(ctx context.Context, stream messageStream) {
 	}
 }
 
-func (s *session) fillRequest(request *agentpb.SessionRequest) {
+func (s *session) fillRequest(request *agentpb.SessionRequest, state *streamState) {
 	s.mutex.Lock()
 	request.Reports = takeBatch(&s.reports, (*agentpb.NumberedReport).SizeVT, s.queued)
 	cells := takeBatch(&s.unregistered, nil, s.queued)
 	s.mutex.Unlock()
+	digestCount := 0
 	for _, c := range cells {
 		c.mutex.Lock()
 		request.Registrations = append(request.Registrations, &ledgerpb.Registration{
 			Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
+			AwaitsSchedule: true,
 		})
+		held := c.core.GetHeldSchedule()
 		c.mutex.Unlock()
+		if digestCount += len(held.Tasks) + len(held.Objects); digestCount <= maxHeldDigests {
+			state.recordOffer(c, held)
+			request.HeldRecords = append(request.HeldRecords, &agentpb.HeldRecords{Cell: c.name, Digests: held.ListDigests()})
+		}
+	}
+	state.fillHeartbeat(s.agent.getTime(), request)
+	if request.EchoedTime == 0 {
+		request.TimeoutAllowance = uint32(s.timer.getAllowance().Milliseconds())
 	}
 }
 
@@ -292,15 +321,34 @@ func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
 	s.queued.Notify()
 }
 
-func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse, joiner *agentpb.UpdateJoiner) {
-	a := s.agent
-	if s.clock.addSample(a.getTime(), response.LedgerTime) {
+func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse, joiner *agentpb.UpdateJoiner, state *streamState) {
+	a, receivedAt := s.agent, s.agent.getTime()
+	if response.RoundTrip != 0 {
+		a.bulkPacer.addSample(receivedAt, s.timer.addSample(int64(response.RoundTrip)))
+		a.linkAllowance.Store(int64(s.timer.getAllowance()))
+	}
+	for _, address := range response.Addresses {
+		s.addresses.Store(address.Cell, address.Address)
+	}
+	var isAcknowledgementDue bool
+	recordAnswer := func(c *cell) agentpb.HeldSchedule {
+		held, isLast := state.recordAnswer(c)
+		isAcknowledgementDue = isAcknowledgementDue || isLast
+		return held
+	}
+	if s.clock.addSample(receivedAt, response.LedgerTime) {
 		for _, c := range s.cells {
 			c.applyInput(func(int64) {})
 		}
 	}
 	for _, update := range response.Updates {
 		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
+			if update.Flags != nil {
+				state.neighbors.setSilentCells(ctx, c, update.Flags.SilentCells)
+			}
+			if update.Full {
+				recordAnswer(c).Restore(update)
+			}
 			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
 			if update.Record != nil && update.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE {
 				s.registeredAt.Store(response.LedgerTime)
@@ -322,8 +370,13 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	}
 	for _, refusal := range response.Refusals {
 		if c := a.cellsByName[refusal.Cell]; c != nil {
+			recordAnswer(c)
 			s.applyRefusal(ctx, c, refusal)
 		}
+	}
+	state.recordResponse(response.LedgerTime, receivedAt)
+	if isAcknowledgementDue {
+		s.queued.Notify()
 	}
 }
 
@@ -369,11 +422,28 @@ func (s *session) registerLater(ctx context.Context, c *cell, delay time.Duratio
 	}
 }
 
-// resolveCell returns a cell's transfer address.
-func (s *session) resolveCell(ctx context.Context, name string) (string, error) {
+// dialCell calls dial with the named cell's transfer address. It asks a server only if the known one fails, as after a restart.
+func (s *session) dialCell(ctx context.Context, name string, dial func(address string) (net.Conn, error)) (connection net.Conn, err error) {
+	knownAddress, isKnown := s.addresses.Load(name)
+	if isKnown {
+		if connection, err = dial(knownAddress.(string)); err == nil {
+			return connection, nil
+		}
+		s.addresses.CompareAndDelete(name, knownAddress)
+	}
+	address, fetchErr := s.fetchAddress(ctx, name)
+	if fetchErr != nil || address == knownAddress {
+		return nil, cmp.Or(err, fetchErr)
+	}
+	return dial(address)
+}
+
+// fetchAddress asks a server for a cell's transfer address.
+func (s *session) fetchAddress(ctx context.Context, name string) (string, error) {
 	response, err := agentpb.NewAgentServiceClient(s.connection.Load()).ResolveCell(ctx, &agentpb.ResolveCellRequest{Cell: name, Shard: s.shard})
 	if err != nil {
 		return "", fmt.Errorf("resolve cell %s: %w", name, err)
 	}
+	s.addresses.Store(name, response.Address)
 	return response.Address, nil
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kobalt-orbital/umbra/internal/base/framed"
+	"github.com/kobalt-orbital/umbra/internal/base/progress"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
@@ -29,16 +31,29 @@ type messageStream interface {
 }
 
 // dialServer returns a connection that is established on first use.
-func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
-	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Dial,
+func (a *agent) dialServer(address string, dial progress.DialFunc) (*grpc.ClientConn, error) {
+	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), dial,
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: transportTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: transportTimeout, Timeout: transportTimeout}),
 		grpc.WithIdleTimeout(idleTimeout))
 }
 
+// measureDial returns a dial function that takes TCP's handshake as a round trip, and extends the watchdog's timeout for it.
+func (a *agent) measureDial(timer *linkTimer, watchdog *progress.Watchdog, timeout time.Duration) progress.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		startedAt := a.getTime()
+		connection, err := a.Dial(ctx, network, address)
+		if err == nil {
+			timer.addSample(a.getTime() - startedAt)
+			watchdog.SetTimeout(timeout + timer.getAllowance())
+		}
+		return connection, err
+	}
+}
+
 // openSession returns a stream that lasts until ctx ends.
-func (a *agent) openSession(ctx context.Context, address string) (messageStream, error) {
-	tcpConnection, err := a.Dial(ctx, "tcp", address)
+func (a *agent) openSession(ctx context.Context, address string, dial progress.DialFunc) (messageStream, error) {
+	tcpConnection, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

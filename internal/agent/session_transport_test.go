@@ -25,7 +25,7 @@ func TestAgentRefusesAServerOfAnotherProtocolVersion(t *testing.T) {
 	a := &agent{Config: Config{Dial: new(net.Dialer).DialContext}}
 	a.Credentials = require.Value(cluster.IssueCredentials(t.TempDir(), pki.Identity{Role: pki.RoleAgent, Name: "p0-c0", Cells: []string{"p0-c0"}}))
 
-	_, err := a.openSession(t.Context(), node.Address)
+	_, err := a.openSession(t.Context(), node.Address, a.Dial)
 
 	if err == nil || !strings.Contains(err.Error(), "server/s0 does not use protocol version") {
 		t.Errorf("error = %v, expected it to name the server and the protocol version", err)

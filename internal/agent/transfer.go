@@ -18,7 +18,7 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// scheduleTimeout is how far this cell's schedule may lag behind a peer's.
+	// scheduleTimeout is how far this cell's schedule may lag behind a peer's, on an ideal ground link.
 	scheduleTimeout = 3 * time.Second
 	// maxIdleConnectionsPerCell counts those dialed and those accepted.
 	maxIdleConnectionsPerCell = 128
@@ -61,6 +61,9 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 		connection.Close()
 		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
 	}
+	if isFromServer := route.SourceCell == ""; isFromServer {
+		connection = pacedConnection{Conn: connection, socket: raw, ctx: a.ctx, pacer: &a.bulkPacer}
+	}
 	return c.transport.Accept(a.ctx, route.SourceCell, meteredConnection{a.WrapTransfer(connection), c})
 }
 
@@ -84,7 +87,7 @@ func (c *cell) endTransfer(access checkpoint.Access, err error) {
 // authorizeTransfer waits briefly for a schedule that allows the access.
 func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) (checkpoint.Permit, error) {
 	id, peerCell := uint64(access.Object), access.Peer
-	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout+time.Duration(c.agent.linkAllowance.Load()))
 	defer cancel()
 	var replicaToken uint64
 	var byteCount int64
@@ -135,24 +138,24 @@ func (c *cell) shouldDelayReceipt(taskID uint64) bool {
 // dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.
 func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, error) {
 	proxyAddress, proxyKey := c.agent.sensor.getBackplane()
-	address := cmp.Or(proxyAddress, target.Address)
-	if address == "" {
-		var err error
-		if address, err = c.session.resolveCell(ctx, target.Name); err != nil {
-			return nil, err
-		}
+	if address := cmp.Or(proxyAddress, target.Address); address != "" {
+		return c.dialAddress(ctx, target.Name, address, proxyAddress != "", proxyKey)
 	}
+	return c.session.dialCell(ctx, target.Name, func(address string) (net.Conn, error) { return c.dialAddress(ctx, target.Name, address, false, nil) })
+}
+
+func (c *cell) dialAddress(ctx context.Context, targetCell, address string, isProxy bool, proxyKey []byte) (net.Conn, error) {
 	raw, err := c.agent.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if proxyAddress != "" {
-		if err := peer.RequestRelay(ctx, raw, proxyKey, c.name, target.Name); err != nil {
+	if isProxy {
+		if err := peer.RequestRelay(ctx, raw, proxyKey, c.name, targetCell); err != nil {
 			raw.Close()
 			return nil, err
 		}
 	}
-	connection, err := peer.Handshake(ctx, meteredConnection{raw, c}, c.agent.Credentials, c.name, target.Name)
+	connection, err := peer.Handshake(ctx, meteredConnection{raw, c}, c.agent.Credentials, c.name, targetCell)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,7 @@ func TestTasksOfALargeScheduleAreSplit(t *testing.T) {
 	stream, sink := &singleUpdateStream{}, &streamSink{responses: make(chan *agentpb.SessionResponse, 1)}
 	sink.Send(&agentpb.SessionResponse{Updates: []*agentpb.ScheduleUpdate{schedule.MakeFullUpdate(f.state.Cell("p0-c0"), 1)}})
 
-	_ = (&Replica{}).sendResponses(t.Context(), stream, sink)
+	_ = (&Replica{}).sendResponses(t.Context(), stream, sink, &sessionLink{})
 
 	if update := stream.updates[0]; !update.Full || len(update.Tasks) != taskCount || stream.maxMessageBytes >= 16<<20 {
 		t.Errorf("full = %t with %d tasks, in messages of up to %d bytes", update.Full, len(update.Tasks), stream.maxMessageBytes)

@@ -19,7 +19,7 @@ const (
 	minKeepaliveInterval     = 400
 	maxKeepaliveInterval     = 900
 	keepalivesPerMillisecond = 4
-	// sendTimeout ends a session whose agent accepts nothing, which bounds its pending updates.
+	// sendTimeout ends a session whose agent neither accepts nor sends anything, which bounds its pending updates.
 	sendTimeout = 10_000
 )
 
@@ -44,8 +44,9 @@ type publisher struct {
 	// pendingNotices is in order of sequence.
 	pendingNotices []*pendingNotice
 
-	// Followers keep flags up to date too.
-	flags *schedule.FlagTracker
+	// Followers keep these up to date too.
+	flags     *schedule.FlagTracker
+	addresses *schedule.AddressBook
 }
 
 // subscription is the publisher's part of a Session.
@@ -54,9 +55,12 @@ type subscription struct {
 	// pending is the next response. It is non-nil while the session is in publisher.unsent.
 	pending *agentpb.SessionResponse
 	// updatedCells have an entry in pending.
-	updatedCells []*attachedCell
-	lastSendTime int64
-	isSinkClosed bool
+	updatedCells  []*attachedCell
+	lastSendTime  int64
+	sentAddresses schedule.SentAddresses
+	// keepaliveDelay lengthens the keepalive interval on a slow link.
+	keepaliveDelay int64
+	isSinkClosed   bool
 }
 
 // attachedCell is a cell whose schedule a session follows.
@@ -70,7 +74,7 @@ type attachedCell struct {
 }
 
 func newPublisher() *publisher {
-	return &publisher{byPlatform: map[string][]*attachedCell{}, flags: schedule.NewFlagTracker()}
+	return &publisher{byPlatform: map[string][]*attachedCell{}, flags: schedule.NewFlagTracker(), addresses: schedule.NewAddressBook()}
 }
 
 // addPublisherJob queues run, which handles changeCount changes, for the publisher.
@@ -113,6 +117,7 @@ func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleU
 		p.byPlatform[cell.platform] = append(p.byPlatform[cell.platform], cell)
 		session.addCell(cell.name)
 	}
+	agentpb.OmitHeldRecords(fullUpdate, session.takePendingCell(cell.name).heldDigests)
 	fullUpdate.Flags = p.flags.MakeFlags(cell.platform)
 	p.addPendingNotices(cell, fullUpdate)
 	p.addUpdate(cell, fullUpdate)
@@ -154,6 +159,8 @@ func (p *publisher) sendResponses(now int64, shardCellCount int) {
 		}
 		response := session.pending
 		response.LedgerTime, response.ShardCellCount = now, uint32(shardCellCount)
+		p.addresses.AddAddresses(response, &session.sentAddresses)
+		response.RoundTrip, session.keepaliveDelay = session.link.takeSample()
 		for _, cell := range session.updatedCells {
 			cell.update = nil
 		}
@@ -173,9 +180,9 @@ func (p *publisher) maintainSessions(now int64) {
 		previousCount := len(*bucket)
 		*bucket = slices.DeleteFunc(*bucket, func(session *Session) bool {
 			switch idleTime := now - session.lastSendTime; {
-			case idleTime >= sendTimeout && !session.sink.IsReady():
+			case idleTime >= sendTimeout && !session.sink.IsReady() && session.link.isSilent(now, sendTimeout):
 				p.closeSession(session)
-			case idleTime >= keepaliveInterval:
+			case idleTime >= keepaliveInterval+session.keepaliveDelay:
 				p.getPending(session)
 			}
 			return session.isSinkClosed
@@ -232,6 +239,7 @@ func (p *publisher) publishChange(change *ledger.Change) {
 		})
 	}
 	p.publishNotices(change)
+	p.addresses.Observe(change)
 	p.flags.Observe(change, func(platform string) {
 		flags := p.flags.MakeFlags(platform)
 		for _, cell := range p.byPlatform[platform] {

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
@@ -24,9 +26,11 @@ type SessionSink interface {
 // Session is the leader's side of one agent process's stream.
 type Session struct {
 	isClosed atomic.Bool
-	// term and lastHeartbeatTime belong to the Core, and subscription to its publisher.
+	link     sessionLink
+	// The next three fields belong to the Core, and subscription to its publisher.
 	term              uint64
 	lastHeartbeatTime int64
+	awaitedSchedules  bool
 	subscription
 	// isHeartbeatQueued belongs to the heartbeatQueue.
 	isHeartbeatQueued bool
@@ -35,10 +39,51 @@ type Session struct {
 	mutex        sync.Mutex
 	cellNames    []string
 	isRegistered map[string]bool
+	// pendingCells holds the registrations that have not committed, by cell. mutex guards it too.
+	pendingCells map[string]pendingRegistration
+}
+
+type pendingRegistration struct {
+	bootID      uint64
+	heldDigests []uint64
 }
 
 func newSession(sink SessionSink) *Session {
-	return &Session{subscription: subscription{sink: sink}, isRegistered: map[string]bool{}}
+	return &Session{subscription: subscription{sink: sink}, isRegistered: map[string]bool{}, pendingCells: map[string]pendingRegistration{}}
+}
+
+func (s *Session) addPendingCells(request *agentpb.SessionRequest) {
+	digests := map[string][]uint64{}
+	for _, held := range request.HeldRecords {
+		digests[held.Cell] = held.Digests
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, registration := range request.Registrations {
+		s.pendingCells[registration.Cell] = pendingRegistration{registration.Agent.GetBootId(), digests[registration.Cell]}
+	}
+}
+
+func (s *Session) takePendingCell(name string) pendingRegistration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer delete(s.pendingCells, name)
+	return s.pendingCells[name]
+}
+
+// listLiveCells returns the cells for which the session's requests are heartbeats: those registered in it, and
+// those whose registration is pending, if it only repeats the process that the ledger names.
+func (s *Session) listLiveCells(state *ledger.State) []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	names := slices.Clip(s.cellNames)
+	for name, pending := range s.pendingCells {
+		if cell := state.Cell(name); cell != nil && cell.Record.Agent != nil && cell.Record.Agent.BootId == pending.bootID {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names[len(s.cellNames):])
+	return names
 }
 
 func (s *Session) addCell(name string) {
@@ -90,6 +135,7 @@ func (c *Core) CloseSession(session *Session) {
 
 // RefuseRegistration tells the agent that it may not register the cell.
 func (c *Core) RefuseRegistration(session *Session, refusal *agentpb.RegistrationRefusal) {
+	session.takePendingCell(refusal.Cell)
 	c.addPublisherJob(0, func(p *publisher) {
 		response := p.getPending(session)
 		response.Refusals = append(response.Refusals, refusal)
@@ -100,6 +146,7 @@ func (c *Core) RefuseRegistration(session *Session, refusal *agentpb.Registratio
 // the agent may act for each cell that it registers. A report counts only if
 // its cell is registered in this session.
 func (c *Core) HandleSessionRequest(session *Session, request *agentpb.SessionRequest) {
+	session.link.observeRequest(c.getTime(), request)
 	c.prepareSessionRequest(session, request)()
 }
 
@@ -108,6 +155,7 @@ func (c *Core) prepareSessionRequest(session *Session, request *agentpb.SessionR
 	foreignReport := session.findForeignReport(request.Reports)
 	var calls []*call
 	if len(request.Registrations) > 0 {
+		session.addPendingCells(request)
 		calls = append(calls, c.newRegistrationCall(session, request.Registrations))
 	}
 	if len(request.Reports) > 0 && foreignReport == nil {
@@ -130,10 +178,12 @@ func (c *Core) prepareSessionRequest(session *Session, request *agentpb.SessionR
 }
 
 func (c *Core) recordHeartbeat(session *Session) {
-	if now := c.getTime(); c.isOpen(session) && now-session.lastHeartbeatTime >= heartbeatInterval {
-		session.lastHeartbeatTime = now
-		for _, name := range session.listCells() {
-			c.planner.RecordHeartbeat(now, name)
+	now := c.getTime()
+	status := session.link.getStatus(now)
+	if c.isOpen(session) && (now-session.lastHeartbeatTime >= heartbeatInterval || status.AwaitsSchedule != session.awaitedSchedules) {
+		session.lastHeartbeatTime, session.awaitedSchedules = now, status.AwaitsSchedule
+		for _, name := range session.listLiveCells(c.state) {
+			c.planner.RecordLinkStatus(now, name, status)
 		}
 	}
 }

@@ -69,7 +69,8 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 		var err error
 		// A heartbeat leaves its message for the next request, and so allocates nothing.
 		for request := first; err == nil; err = stream.RecvMsg(request) {
-			if len(request.Registrations)+len(request.Reports) == 0 {
+			isAcknowledgement := session.link.observeRequest(r.core.log.Now().UnixMilli(), request)
+			if len(request.Registrations)+len(request.Reports) == 0 && !isAcknowledgement {
 				r.heartbeats.add(session)
 				continue
 			}
@@ -88,7 +89,7 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 		}
 		cancel(err)
 	}()
-	return r.sendResponses(ctx, stream, sink)
+	return r.sendResponses(ctx, stream, sink, &session.link)
 }
 
 func removeUnauthorized(request *agentpb.SessionRequest, authorize func(*ledgerpb.Registration) error) (refusals []*agentpb.RegistrationRefusal) {
@@ -104,7 +105,7 @@ func removeUnauthorized(request *agentpb.SessionRequest, authorize func(*ledgerp
 	return refusals
 }
 
-func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink *streamSink) error {
+func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink *streamSink, link *sessionLink) error {
 	for {
 		select {
 		case response := <-sink.responses:
@@ -113,7 +114,9 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 			if err := sendInParts(stream, response); err != nil {
 				return err
 			}
-			time.Sleep(min(time.Duration(updateCount-1)*delayPerUpdate, maxResponseDelay))
+			if updateCount > 0 {
+				time.Sleep(min(time.Duration(updateCount-1)*delayPerUpdate, maxResponseDelay) + time.Duration(link.getBatchDelay())*time.Millisecond)
+			}
 		case <-sink.closed:
 			return ErrNotLeader
 		case <-r.stopped:

@@ -143,9 +143,21 @@ type SessionRequest struct {
 	// The address of a server that the agent cannot reach. Instead of a redirect to it, the server relays the session. Read from the first request only.
 	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
 	// The ledger time of the last cell record that this shard has sent outside a reconciliation, or 0. Read from the first request only.
-	RegisteredAt  int64 `protobuf:"varint,80,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RegisteredAt int64 `protobuf:"varint,80,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
+	// The ledger_time of the last response that the agent has applied on this stream, or 0.
+	EchoedTime int64 `protobuf:"varint,280,opt,name=echoed_time,json=echoedTime,proto3" json:"echoed_time,omitempty"`
+	// The milliseconds since that response arrived.
+	EchoDelay uint32 `protobuf:"varint,281,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
+	// Some cell has had neither its schedule nor a refusal on this stream.
+	AwaitsSchedules bool `protobuf:"varint,282,opt,name=awaits_schedules,json=awaitsSchedules,proto3" json:"awaits_schedules,omitempty"`
+	// The cells of ScheduleFlags.silent_cells, except those whose last probe failed.
+	LiveNeighbors []string `protobuf:"bytes,283,rep,name=live_neighbors,json=liveNeighbors,proto3" json:"live_neighbors,omitempty"`
+	// What the cells of registrations have of their schedules.
+	HeldRecords []*HeldRecords `protobuf:"bytes,284,rep,name=held_records,json=heldRecords,proto3" json:"held_records,omitempty"`
+	// The milliseconds that the agent adds to its timeouts for the link's round trip. Set until echoed_time is.
+	TimeoutAllowance uint32 `protobuf:"varint,285,opt,name=timeout_allowance,json=timeoutAllowance,proto3" json:"timeout_allowance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionRequest) Reset() {
@@ -213,6 +225,101 @@ func (x *SessionRequest) GetRegisteredAt() int64 {
 	return 0
 }
 
+func (x *SessionRequest) GetEchoedTime() int64 {
+	if x != nil {
+		return x.EchoedTime
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetEchoDelay() uint32 {
+	if x != nil {
+		return x.EchoDelay
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetAwaitsSchedules() bool {
+	if x != nil {
+		return x.AwaitsSchedules
+	}
+	return false
+}
+
+func (x *SessionRequest) GetLiveNeighbors() []string {
+	if x != nil {
+		return x.LiveNeighbors
+	}
+	return nil
+}
+
+func (x *SessionRequest) GetHeldRecords() []*HeldRecords {
+	if x != nil {
+		return x.HeldRecords
+	}
+	return nil
+}
+
+func (x *SessionRequest) GetTimeoutAllowance() uint32 {
+	if x != nil {
+		return x.TimeoutAllowance
+	}
+	return 0
+}
+
+type HeldRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The digest of each task, and then of each object.
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldRecords) Reset() {
+	*x = HeldRecords{}
+	mi := &file_agent_agentpb_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRecords) ProtoMessage() {}
+
+func (x *HeldRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRecords.ProtoReflect.Descriptor instead.
+func (*HeldRecords) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeldRecords) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *HeldRecords) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type NumberedReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the agent, and unique among the reports of report.cell.
@@ -224,7 +331,7 @@ type NumberedReport struct {
 
 func (x *NumberedReport) Reset() {
 	*x = NumberedReport{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[3]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +343,7 @@ func (x *NumberedReport) String() string {
 func (*NumberedReport) ProtoMessage() {}
 
 func (x *NumberedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[3]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +356,7 @@ func (x *NumberedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberedReport.ProtoReflect.Descriptor instead.
 func (*NumberedReport) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{3}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NumberedReport) GetNumber() uint64 {
@@ -282,14 +389,18 @@ type SessionResponse struct {
 	// Set with ledger_time. Agents pace their reconnections by it.
 	ShardCellCount uint32 `protobuf:"varint,6,opt,name=shard_cell_count,json=shardCellCount,proto3" json:"shard_cell_count,omitempty"`
 	// The only field of the first response in a relayed session.
-	IsRelayed     bool `protobuf:"varint,70,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	IsRelayed bool `protobuf:"varint,70,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// The milliseconds of the last round trip that the leader has measured, or 0 if there is no new one.
+	RoundTrip uint32 `protobuf:"varint,280,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The replicas of the objects in updates, except those whose present address the stream has carried.
+	Addresses     []*CellAddress `protobuf:"bytes,281,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[4]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +412,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[4]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +425,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{4}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionResponse) GetLedgerTime() int64 {
@@ -366,6 +477,20 @@ func (x *SessionResponse) GetIsRelayed() bool {
 	return false
 }
 
+func (x *SessionResponse) GetRoundTrip() uint32 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *SessionResponse) GetAddresses() []*CellAddress {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // ScheduleUpdate changes the schedule of one cell: its record, the started
 // tasks whose cell or move target it is, and the objects of which it is a
 // replica. An update holds whole transactions, and each record at most once.
@@ -389,14 +514,17 @@ type ScheduleUpdate struct {
 	// The update holds only objects or tasks, which belong to the next one that is not partial.
 	Partial bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The agent keeps these for its inventory. They may concern any task of the shard.
-	Notices       []*ledgerpb.TaskNotice `protobuf:"bytes,20,rep,name=notices,proto3" json:"notices,omitempty"`
+	Notices []*ledgerpb.TaskNotice `protobuf:"bytes,20,rep,name=notices,proto3" json:"notices,omitempty"`
+	// In a full update, bit i (of byte i/8, from the lowest) means that the record
+	// of HeldRecords.digests[i] belongs to the schedule. The update omits it.
+	Unchanged     []byte `protobuf:"bytes,280,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[5]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +536,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[5]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +549,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScheduleUpdate) GetCell() string {
@@ -501,18 +629,27 @@ func (x *ScheduleUpdate) GetNotices() []*ledgerpb.TaskNotice {
 	return nil
 }
 
+func (x *ScheduleUpdate) GetUnchanged() []byte {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
 type ScheduleFlags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A move from a cell of this cell's platform is in progress, so periodic
 	// checkpoints from and to this cell yield the backplane.
 	PlatformEvacuating bool `protobuf:"varint,1,opt,name=platform_evacuating,json=platformEvacuating,proto3" json:"platform_evacuating,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The platform's unreachable cells, which the agent probes over the backplane.
+	SilentCells   []*CellAddress `protobuf:"bytes,280,rep,name=silent_cells,json=silentCells,proto3" json:"silent_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleFlags) Reset() {
 	*x = ScheduleFlags{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[6]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +661,7 @@ func (x *ScheduleFlags) String() string {
 func (*ScheduleFlags) ProtoMessage() {}
 
 func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[6]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +674,7 @@ func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleFlags.ProtoReflect.Descriptor instead.
 func (*ScheduleFlags) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScheduleFlags) GetPlatformEvacuating() bool {
@@ -545,6 +682,66 @@ func (x *ScheduleFlags) GetPlatformEvacuating() bool {
 		return x.PlatformEvacuating
 	}
 	return false
+}
+
+func (x *ScheduleFlags) GetSilentCells() []*CellAddress {
+	if x != nil {
+		return x.SilentCells
+	}
+	return nil
+}
+
+type CellAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cell's transfer address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellAddress) Reset() {
+	*x = CellAddress{}
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellAddress) ProtoMessage() {}
+
+func (x *CellAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
+func (*CellAddress) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CellAddress) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // ReportResult answers a report. A report without a result is resent on the next stream.
@@ -559,7 +756,7 @@ type ReportResult struct {
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +768,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +781,7 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportResult) GetCell() string {
@@ -622,7 +819,7 @@ type RegistrationRefusal struct {
 
 func (x *RegistrationRefusal) Reset() {
 	*x = RegistrationRefusal{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +831,7 @@ func (x *RegistrationRefusal) String() string {
 func (*RegistrationRefusal) ProtoMessage() {}
 
 func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +844,7 @@ func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRefusal.ProtoReflect.Descriptor instead.
 func (*RegistrationRefusal) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistrationRefusal) GetCell() string {
@@ -688,7 +885,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +897,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +910,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redirect) GetAddress() string {
@@ -734,7 +931,7 @@ type ResolveCellRequest struct {
 
 func (x *ResolveCellRequest) Reset() {
 	*x = ResolveCellRequest{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +943,7 @@ func (x *ResolveCellRequest) String() string {
 func (*ResolveCellRequest) ProtoMessage() {}
 
 func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +956,7 @@ func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCellRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolveCellRequest) GetCell() string {
@@ -785,7 +982,7 @@ type ResolveCellResponse struct {
 
 func (x *ResolveCellResponse) Reset() {
 	*x = ResolveCellResponse{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +994,7 @@ func (x *ResolveCellResponse) String() string {
 func (*ResolveCellResponse) ProtoMessage() {}
 
 func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1007,7 @@ func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellResponse.ProtoReflect.Descriptor instead.
 func (*ResolveCellResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveCellResponse) GetAddress() string {
@@ -836,17 +1033,28 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x81\x02\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x83\x04\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
 	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12/\n" +
 	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\x12#\n" +
-	"\rregistered_at\x18P \x01(\x03R\fregisteredAtJ\x04\b\n" +
-	"\x10\vJ\x04\b\x1e\x10\x1f\"V\n" +
+	"\rregistered_at\x18P \x01(\x03R\fregisteredAt\x12 \n" +
+	"\vechoed_time\x18\x98\x02 \x01(\x03R\n" +
+	"echoedTime\x12\x1e\n" +
+	"\n" +
+	"echo_delay\x18\x99\x02 \x01(\rR\techoDelay\x12*\n" +
+	"\x10awaits_schedules\x18\x9a\x02 \x01(\bR\x0fawaitsSchedules\x12&\n" +
+	"\x0elive_neighbors\x18\x9b\x02 \x03(\tR\rliveNeighbors\x12<\n" +
+	"\fheld_records\x18\x9c\x02 \x03(\v2\x18.umbra.agent.HeldRecordsR\vheldRecords\x12,\n" +
+	"\x11timeout_allowance\x18\x9d\x02 \x01(\rR\x10timeoutAllowanceJ\x04\b\n" +
+	"\x10\vJ\x04\b\x1e\x10\x1f\";\n" +
+	"\vHeldRecords\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xd8\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb1\x03\n" +
 	"\x0fSessionResponse\x12\x1f\n" +
 	"\vledger_time\x18\x01 \x01(\x03R\n" +
 	"ledgerTime\x125\n" +
@@ -856,7 +1064,10 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\x12(\n" +
 	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18F \x01(\bR\tisRelayed\"\xb2\x03\n" +
+	"is_relayed\x18F \x01(\bR\tisRelayed\x12\x1e\n" +
+	"\n" +
+	"round_trip\x18\x98\x02 \x01(\rR\troundTrip\x127\n" +
+	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xd1\x03\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -869,9 +1080,14 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\x12\x18\n" +
 	"\apartial\x18\n" +
 	" \x01(\bR\apartial\x122\n" +
-	"\anotices\x18\x14 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"@\n" +
+	"\anotices\x18\x14 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12\x1d\n" +
+	"\tunchanged\x18\x98\x02 \x01(\fR\tunchanged\"~\n" +
 	"\rScheduleFlags\x12/\n" +
-	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\"k\n" +
+	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\x12<\n" +
+	"\fsilent_cells\x18\x98\x02 \x03(\v2\x18.umbra.agent.CellAddressR\vsilentCells\";\n" +
+	"\vCellAddress\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"k\n" +
 	"\fReportResult\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
@@ -905,57 +1121,62 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
 	(*SessionRequest)(nil),          // 2: umbra.agent.SessionRequest
-	(*NumberedReport)(nil),          // 3: umbra.agent.NumberedReport
-	(*SessionResponse)(nil),         // 4: umbra.agent.SessionResponse
-	(*ScheduleUpdate)(nil),          // 5: umbra.agent.ScheduleUpdate
-	(*ScheduleFlags)(nil),           // 6: umbra.agent.ScheduleFlags
-	(*ReportResult)(nil),            // 7: umbra.agent.ReportResult
-	(*RegistrationRefusal)(nil),     // 8: umbra.agent.RegistrationRefusal
-	(*Redirect)(nil),                // 9: umbra.agent.Redirect
-	(*ResolveCellRequest)(nil),      // 10: umbra.agent.ResolveCellRequest
-	(*ResolveCellResponse)(nil),     // 11: umbra.agent.ResolveCellResponse
-	nil,                             // 12: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	nil,                             // 13: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	(*ledgerpb.Registration)(nil),   // 14: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 15: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 16: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 17: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 18: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 19: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 20: umbra.ledger.Refusal
+	(*HeldRecords)(nil),             // 3: umbra.agent.HeldRecords
+	(*NumberedReport)(nil),          // 4: umbra.agent.NumberedReport
+	(*SessionResponse)(nil),         // 5: umbra.agent.SessionResponse
+	(*ScheduleUpdate)(nil),          // 6: umbra.agent.ScheduleUpdate
+	(*ScheduleFlags)(nil),           // 7: umbra.agent.ScheduleFlags
+	(*CellAddress)(nil),             // 8: umbra.agent.CellAddress
+	(*ReportResult)(nil),            // 9: umbra.agent.ReportResult
+	(*RegistrationRefusal)(nil),     // 10: umbra.agent.RegistrationRefusal
+	(*Redirect)(nil),                // 11: umbra.agent.Redirect
+	(*ResolveCellRequest)(nil),      // 12: umbra.agent.ResolveCellRequest
+	(*ResolveCellResponse)(nil),     // 13: umbra.agent.ResolveCellResponse
+	nil,                             // 14: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	nil,                             // 15: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	(*ledgerpb.Registration)(nil),   // 16: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 17: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 18: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 19: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 20: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 21: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 22: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
-	12, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	13, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	14, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
-	3,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
-	15, // 4: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
-	5,  // 5: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	7,  // 6: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	9,  // 7: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	8,  // 8: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	16, // 9: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	17, // 10: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	18, // 11: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	6,  // 12: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	19, // 13: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	20, // 14: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 15: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 16: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	10, // 17: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 18: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	4,  // 19: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	11, // 20: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	15, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	16, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	4,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
+	3,  // 4: umbra.agent.SessionRequest.held_records:type_name -> umbra.agent.HeldRecords
+	17, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	6,  // 6: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
+	9,  // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	11, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	10, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	8,  // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
+	18, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	19, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	20, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	7,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	21, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	8,  // 16: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
+	22, // 17: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 18: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 19: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	12, // 20: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 21: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	5,  // 22: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	13, // 23: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -969,7 +1190,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,7 +37,7 @@ type AgentServiceClient interface {
 	// OpenSession carries all the cells that one agent process has in one shard.
 	// A server that does not lead the shard, or ceases to, sends a redirect and
 	// ends the stream. Each side sends a message, empty if need be, at least once
-	// per HeartbeatInterval.
+	// per HeartbeatInterval, plus up to one round trip.
 	OpenSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SessionRequest, SessionResponse], error)
 	// ResolveCell returns a cell's transfer address. Any server answers.
 	ResolveCell(ctx context.Context, in *ResolveCellRequest, opts ...grpc.CallOption) (*ResolveCellResponse, error)
@@ -95,7 +95,7 @@ type AgentServiceServer interface {
 	// OpenSession carries all the cells that one agent process has in one shard.
 	// A server that does not lead the shard, or ceases to, sends a redirect and
 	// ends the stream. Each side sends a message, empty if need be, at least once
-	// per HeartbeatInterval.
+	// per HeartbeatInterval, plus up to one round trip.
 	OpenSession(grpc.BidiStreamingServer[SessionRequest, SessionResponse]) error
 	// ResolveCell returns a cell's transfer address. Any server answers.
 	ResolveCell(context.Context, *ResolveCellRequest) (*ResolveCellResponse, error)

@@ -1,9 +1,9 @@
 // Package framed carries one bidirectional gRPC stream on a connection of its own, without HTTP/2.
 //
-// A server has thousands of such streams, most of whose messages are empty. grpc-go passes each
+// A server has thousands of such streams, most of whose messages are heartbeats. grpc-go passes each
 // message through several goroutines that allocate, and a goroutine's first allocation in a garbage
 // collection costs it 64 KiB of marking. Here a message takes no goroutine but its caller's, and
-// neither a send nor the receipt of an empty message allocates. journal/agent-connections.md has the figures.
+// neither a send nor the receipt of a heartbeat allocates. journal/agent-connections.md has the figures.
 //
 // A frame is a big-endian length of 4 bytes, and a protobuf message. If the length has statusFlag,
 // the message is the google.rpc.Status with which the server ends the stream.
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,11 @@ import (
 const (
 	// MaxMessageBytes bounds a message in each direction.
 	MaxMessageBytes = 64 << 20
+
+	// A timeout applies to each piece of pieceBytes, so that a large message can cross a slow link.
+	pieceBytes = 16 << 10
+	// A message of up to smallMessageBytes bypasses gRPC's codec, whose interface allocates.
+	smallMessageBytes = 32
 
 	headerBytes = 4
 	statusFlag  = 1 << 31
@@ -50,7 +56,7 @@ func (c Conn) Close() error { return c.NetConn().Close() }
 type Stream struct {
 	ctx        context.Context
 	connection net.Conn
-	// timeout bounds each send and each receipt, unless it is 0.
+	// timeout bounds the transfer of each piece of a message, unless it is 0.
 	timeout time.Duration
 
 	readMutex sync.Mutex
@@ -64,7 +70,7 @@ func NewClient(ctx context.Context, connection net.Conn) *Stream {
 }
 
 // Serve runs handle, sends its status, and closes connection. It closes connection
-// earlier if ctx ends, or if a message in either direction takes longer than timeout.
+// earlier if ctx ends, or if either direction makes no progress for timeout.
 func Serve(ctx context.Context, connection net.Conn, timeout time.Duration, handle func(*Stream) error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -123,9 +129,11 @@ func (s *Stream) writeFrame(message proto.Message, flags uint32) (err error) {
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode a message: %v", err)
 	}
-	s.setDeadline(s.connection.SetWriteDeadline)
-	if _, err := s.connection.Write(*frame); err != nil {
-		return s.abort(codes.Unavailable, err)
+	for piece := range slices.Chunk(*frame, pieceBytes) {
+		s.setDeadline(s.connection.SetWriteDeadline)
+		if _, err := s.connection.Write(piece); err != nil {
+			return s.abort(codes.Unavailable, err)
+		}
 	}
 	return nil
 }
@@ -165,13 +173,25 @@ func (s *Stream) readMessage(message proto.Message, size int) error {
 	}
 	body := mem.DefaultBufferPool().Get(size)
 	defer mem.DefaultBufferPool().Put(body)
-	if _, err := io.ReadFull(s.connection, *body); err != nil {
-		return s.abort(codes.Unavailable, err)
+	for piece := range slices.Chunk(*body, pieceBytes) {
+		if _, err := io.ReadFull(s.connection, piece); err != nil {
+			return s.abort(codes.Unavailable, err)
+		}
+		s.setDeadline(s.connection.SetReadDeadline)
 	}
-	if err := encoding.GetCodecV2(grpcproto.Name).Unmarshal(mem.BufferSlice{mem.SliceBuffer(*body)}, message); err != nil {
+	if err := decodeMessage(*body, message); err != nil {
 		return s.abort(codes.Internal, fmt.Errorf("decode a message: %w", err))
 	}
 	return nil
+}
+
+// decodeMessage replaces message, and keeps no reference to body.
+func decodeMessage(body []byte, message proto.Message) error {
+	if len(body) <= smallMessageBytes {
+		return proto.Unmarshal(body, message)
+	}
+	proto.Reset(message)
+	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, message)
 }
 
 func (s *Stream) setDeadline(set func(time.Time) error) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/progress"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
@@ -28,6 +29,8 @@ import (
 const (
 	maxCheckInterval = time.Minute
 	minCheckInterval = 500 * time.Millisecond
+	// checkTimeout ends a check whose server sends no byte.
+	checkTimeout = 10 * time.Second
 )
 
 // DialFunc opens a TCP connection, as net.Dialer.DialContext does.
@@ -48,7 +51,7 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := client.New(&client.Config{Endpoints: claims.Join.ServerAddresses}, client.Options{Token: token, TLS: pki.NewJoinConfig(claims.Join.AuthoritiesPEM)})
+	cluster, err := client.New(&client.Config{Endpoints: claims.Join.ServerAddresses}, client.Options{Token: token, TLS: pki.NewJoinConfig(claims.Join.AuthoritiesPEM), DialOptions: groundLinkOptions})
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +117,13 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 	if err != nil {
 		return false, err
 	}
-	connection, err := DialServer(address, credentials, pki.ExpectRole(pki.RoleServer), dial)
+	watchdog, ctx, cancel := progress.StartWatchdog(ctx, checkTimeout)
+	defer cancel()
+	connection, err := DialServer(address, credentials, pki.ExpectRole(pki.RoleServer), progress.ObserveDial(dial, watchdog.RecordProgress), groundLinkOptions...)
 	if err != nil {
 		return false, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
 	bundle := credentials.Bundle()
 	enrollment, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{
 		PublicKey: key.PublicDER, AuthoritiesPem: bundle.AuthoritiesPEM, RevokedNodes: bundle.RevokedNodes, RevocationsMac: bundle.RevocationsMAC,

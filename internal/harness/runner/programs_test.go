@@ -108,6 +108,8 @@ type programRun struct {
 	starts      []programStart
 	events      []scenario.Event
 	endSeconds  float64
+	// groundLink is nil for an ideal one.
+	groundLink *scenario.LinkConditions
 	// inputDirectory, if set, holds compiledProgram, and selects the programs in process mode in place of the others.
 	inputDirectory string
 	// rotatesPrograms limits each start to one program, in turn from firstProgramIndex.
@@ -134,7 +136,7 @@ type programResult struct {
 // play requires a run without a finding, and returns the results by the programs' names.
 func (r programRun) play(t *testing.T) map[string][]*programResult {
 	shape := devcluster.NewShape(3, 3)
-	shape.ServerCount = r.serverCount
+	shape.ServerCount, shape.Fleet.GroundLink = r.serverCount, r.groundLink
 	events := append(slices.Clone(r.events), &scenario.End{Header: atSecond(r.endSeconds)})
 	jobs, byRequestID, byProgram := map[string]*umbrav1.ExecJob{}, map[string]*programResult{}, map[string][]*programResult{}
 	programs := r.listPrograms()
@@ -176,15 +178,19 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 			}
 		},
 		OnEnd: func(ctx context.Context, operator *client.Client) {
+			var downloads sync.WaitGroup
+			defer downloads.Wait()
 			for requestID, result := range byRequestID {
-				result.output = downloadProgramOutput(ctx, t, operator, requestID)
-				err := operator.ReadLogs(ctx, programTenant, requestID, false, func(piece *umbrav1.ReadLogsResponse) error {
-					result.log = append(result.log, piece.Data...)
-					return nil
+				downloads.Go(func() {
+					result.output = downloadProgramOutput(ctx, t, operator, requestID)
+					err := operator.ReadLogs(ctx, programTenant, requestID, false, func(piece *umbrav1.ReadLogsResponse) error {
+						result.log = append(result.log, piece.Data...)
+						return nil
+					})
+					if err != nil {
+						t.Errorf("read the log of %s: %v", requestID, err)
+					}
 				})
-				if err != nil {
-					t.Errorf("read the log of %s: %v", requestID, err)
-				}
 			}
 		},
 	}, sortEvents(events))

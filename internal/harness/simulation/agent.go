@@ -10,6 +10,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/roundtrip"
 	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -36,6 +37,7 @@ type agent struct {
 	session   *session
 	// unreachableLeader is the target of a redirect that did not answer, or nil.
 	unreachableLeader *server
+	roundTrip         roundtrip.Estimator
 }
 
 func startAgent(c *cell) *agent {
@@ -86,6 +88,26 @@ type session struct {
 	lastMessageAt    time.Duration
 	// clockOffset comes from the least delayed response.
 	clockOffset int64
+	// held is the schedule that the registration offered.
+	held        agentpb.HeldSchedule
+	hasSchedule bool
+	// echoedTime is the ledger time of the response at lastMessageAt.
+	echoedTime  int64
+	silentCells []*agentpb.CellAddress
+}
+
+// sendRequest adds the fields of a heartbeat to request, and sends it.
+func (a *agent) sendRequest(request *agentpb.SessionRequest) {
+	s := a.session
+	request.AwaitsSchedules, request.TimeoutAllowance = !s.hasSchedule, uint32(a.roundTrip.GetAllowance())
+	request.EchoedTime, request.EchoDelay = s.echoedTime, uint32((a.fleet.Now() - s.lastMessageAt).Milliseconds())
+	for _, silent := range s.silentCells {
+		if a.findReachableAgent(silent.Cell) != nil {
+			a.fleet.counters["neighbors vouched for"]++
+			request.LiveNeighbors = append(request.LiveNeighbors, silent.Cell)
+		}
+	}
+	s.send(request)
 }
 
 // openSession connects to target, or to a random server if it is nil. relay is nil for a direct connection.
@@ -105,8 +127,12 @@ func (a *agent) openSession(target, relay *server) {
 		})
 	})
 	a.session = s
-	s.send(&agentpb.SessionRequest{Shard: uint32(c.shard.id), Registrations: []*ledgerpb.Registration{{
-		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
+	s.held = a.core.GetHeldSchedule()
+	a.roundTrip.AddSample(c.links.ground.RoundTrip.Milliseconds()) // as TCP's handshake shows
+	heldRecords := []*agentpb.HeldRecords{{Cell: c.name, Digests: s.held.ListDigests()}}
+	a.sendRequest(&agentpb.SessionRequest{Shard: uint32(c.shard.id), HeldRecords: heldRecords, Registrations: []*ledgerpb.Registration{{
+		AwaitsSchedule: true,
+		Cell:           c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
 		Agent: &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes},
 	}}})
 }
@@ -120,8 +146,8 @@ func (a *agent) closeSession() {
 }
 
 func (a *agent) maintainSession() {
-	if a.session != nil && a.fleet.Now()-a.session.lastMessageAt < sessionTimeout {
-		a.session.send(&agentpb.SessionRequest{})
+	if a.session != nil && a.fleet.Now()-a.session.lastMessageAt < sessionTimeout+time.Duration(a.roundTrip.GetAllowance())*time.Millisecond {
+		a.sendRequest(&agentpb.SessionRequest{})
 		return
 	}
 	if a.session != nil && a.session.unansweredTarget != nil {
@@ -156,7 +182,20 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 	a.session.lastMessageAt, a.session.unansweredTarget = a.fleet.Now(), nil
 	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
 	a.core.SetClockOffset(a.session.clockOffset)
+	a.session.echoedTime = response.LedgerTime
+	if response.RoundTrip != 0 {
+		a.roundTrip.AddSample(int64(response.RoundTrip))
+	}
 	for _, update := range response.Updates {
+		if update.Flags != nil {
+			a.session.silentCells = update.Flags.SilentCells
+		}
+		if sentCount := len(update.Tasks); update.Full {
+			a.session.held.Restore(update)
+			a.fleet.counters["tasks kept on resumption"] += len(update.Tasks) - sentCount
+			a.session.hasSchedule = true
+			a.sendRequest(&agentpb.SessionRequest{})
+		}
 		a.cell.shard.checkCommitted("the schedule of "+a.cell.name, update.Tasks...)
 		a.core.ApplyUpdate(update)
 	}
@@ -177,7 +216,7 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 func (a *agent) SendReport(number uint64, report *ledgerpb.Report) {
 	a.fleet.Logf("%s: report %d: %v", a.cell.name, number, report)
 	if a.session != nil {
-		a.session.send(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: number, Report: proto.CloneOf(report)}}})
+		a.sendRequest(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: number, Report: proto.CloneOf(report)}}})
 	}
 }
 

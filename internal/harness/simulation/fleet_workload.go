@@ -69,7 +69,6 @@ func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
 			w.addCell(shard, fmt.Sprint("p", 10*int(shard.id)+index/cellsPerPlatform), index%cellsPerPlatform)
 		}
 	}
-	w.connectPlatforms()
 	w.addView(0, w.drawHomes(), nil)
 	return w
 }
@@ -89,6 +88,7 @@ func (w *fleetWorkload) findCell(name string) *cell {
 }
 
 func (w *fleetWorkload) startCells() {
+	w.connectPlatforms()
 	hardware := w.StartProcess(func() {})
 	for _, cell := range w.cells {
 		cell.start()

@@ -20,9 +20,11 @@ import (
 // bugs, and it compares the records with what is really on the cells' disks.
 type ledgerChecker struct {
 	*group
-	sequence     uint64
-	time         int64
-	transactions []*ledgerpb.Transaction
+	sequence uint64
+	// restartedCell is the cell, if any, whose agent the last transaction has replaced.
+	restartedCell string
+	time          int64
+	transactions  []*ledgerpb.Transaction
 	// owners is shared by all shards, and holds the one that decides each request ID.
 	owners map[string]uint32
 	// revisions holds every committed record of each task, oldest first.
@@ -152,7 +154,11 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 func (l *ledgerChecker) recordTransaction(transaction *ledgerpb.Transaction) {
 	l.sequence, l.time, l.transactions = transaction.Sequence, transaction.Time, append(l.transactions, transaction)
 	l.policy = cmp.Or(transaction.Policy, l.policy)
+	l.restartedCell = ""
 	for _, cell := range transaction.Cells {
+		if cell.Agent.GetBootId() != l.cells[cell.Name].GetAgent().GetBootId() {
+			l.restartedCell = cell.Name
+		}
 		l.cells[cell.Name] = cell
 	}
 	for _, object := range transaction.Objects {

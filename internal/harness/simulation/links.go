@@ -38,8 +38,9 @@ func (c *cell) injectSlowGroundLink(time.Duration) func() {
 		world.DrawOne[int64](w.World, 0, 4_000, 16_000), world.DrawOne(w.World, 0, 1, 10))
 }
 
-func (c *cell) injectSlowCrosslink(time.Duration) func() {
+func (c *cell) injectSlowCrosslink(duration time.Duration) func() {
 	w := c.fleet
+	c.links.crosslink.CappedUntil = w.Now() + duration
 	return impairLink(&c.links.crosslink, 20*time.Millisecond, world.DrawOne[int64](w.World, 125_000, 1_250_000), world.DrawOne(w.World, 0, 1))
 }
 

@@ -109,7 +109,8 @@ func TestFleetWorkload(t *testing.T) {
 		"branches discarded", "copies repaired", "stale reports refused", "deadline checks", "checkpoint requests answered",
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
 		"dependencies met", "tasks rejected for a dependency", "tasks requeued", "delayed attempts", "starts after an approval",
-		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused")
+		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused",
+		"fault: slow ground link", "fault: crosslink gap", "neighbors vouched for", "tasks kept on resumption")
 }
 
 func TestEvictionWorkload(t *testing.T) {

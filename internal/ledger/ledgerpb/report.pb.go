@@ -36,8 +36,10 @@ type Registration struct {
 	Retained []*Instance `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`
 	// The sequence of the last schedule that this process has applied. It ignores any earlier one.
 	ScheduleSequence uint64 `protobuf:"varint,20,opt,name=schedule_sequence,json=scheduleSequence,proto3" json:"schedule_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cell gets no new work until a heartbeat acknowledges its schedule.
+	AwaitsSchedule bool `protobuf:"varint,280,opt,name=awaits_schedule,json=awaitsSchedule,proto3" json:"awaits_schedule,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -103,6 +105,13 @@ func (x *Registration) GetScheduleSequence() uint64 {
 		return x.ScheduleSequence
 	}
 	return 0
+}
+
+func (x *Registration) GetAwaitsSchedule() bool {
+	if x != nil {
+		return x.AwaitsSchedule
+	}
+	return false
 }
 
 // Instance identifies one execution of a task.
@@ -2156,13 +2165,14 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xca\x01\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xf4\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
 	"\x05agent\x18\x03 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x122\n" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\x12+\n" +
-	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\"9\n" +
+	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\x12(\n" +
+	"\x0fawaits_schedule\x18\x98\x02 \x01(\bR\x0eawaitsSchedule\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbd\b\n" +

@@ -49,6 +49,18 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsSchedule {
+		i--
+		if m.AwaitsSchedule {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ScheduleSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScheduleSequence))
 		i--
@@ -2004,6 +2016,9 @@ func (m *Registration) SizeVT() (n int) {
 	if m.ScheduleSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScheduleSequence))
 	}
+	if m.AwaitsSchedule {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2974,6 +2989,26 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSchedule", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsSchedule = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

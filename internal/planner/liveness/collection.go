@@ -97,10 +97,11 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	return mayRecover || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
 }
 
-// isLinkSuspected reports whether the ground link explains the silence of cell: it is down, or has only just returned.
+// isLinkSuspected reports whether the ground link explains the silence of cell: it is down, has only just returned, or is slow.
 func (m *Monitor) isLinkSuspected(now int64, cell *ledger.Cell) bool {
 	link := m.links[cell.Record.Platform]
-	return !link.isReachable || now-link.reachableSince < m.getCellTimeout()
+	return !link.isReachable || now-link.reachableSince < m.getCellTimeout() ||
+		cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !m.hasFailedAlone(now, cell, link)
 }
 
 // AwaitsNeighbor reports whether the waiting task must not start on cell, because their

@@ -55,7 +55,7 @@ func (m *Monitor) isDuplicateAgent(now int64, cell *ledger.Cell, agent *ledgerpb
 	if m.isResponsive(now, cell) {
 		return true
 	}
-	return record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && m.getHeartbeatAge(now, cell) < unreachableTimeout ||
+	return record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && m.getHeartbeatAge(now, cell) < m.getUnreachableTimeout(cell) ||
 		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.reconnection.isActive
 }
 
@@ -75,7 +75,7 @@ func (m *Monitor) refuseDuplicate(now int64, cell *ledger.Cell, agent *ledgerpb.
 	owner := cell.Record.Agent
 	return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
 		"cell %q belongs to the agent with address=%s disk_id=%d, until that one is silent for %d ms",
-		cell.Name, owner.Address, owner.DiskId, unreachableTimeout)
+		cell.Name, owner.Address, owner.DiskId, m.getUnreachableTimeout(cell))
 }
 
 // recordReplacement notes in record, a new one, that another process replaces previous.

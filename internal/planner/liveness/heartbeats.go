@@ -10,7 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// Heartbeat ages, in milliseconds, after which the leader acts.
+// Heartbeat ages, in milliseconds, after which the leader acts. A slow link adds its allowance to the first two.
 const (
 	// unreachableTimeout stops new work from going to a cell.
 	unreachableTimeout = 3_000
@@ -35,7 +35,7 @@ func (m *Monitor) getHeartbeatAge(now int64, cell *ledger.Cell) int64 {
 
 func (m *Monitor) isResponsive(now int64, cell *ledger.Cell) bool {
 	lastHeartbeatAt, hasHeartbeat := m.heartbeats[cell.Record.Name]
-	return hasHeartbeat && now-lastHeartbeatAt < unreachableTimeout
+	return hasHeartbeat && now-lastHeartbeatAt < m.getUnreachableTimeout(cell)
 }
 
 // scanLiveness finds which platforms are silent, and queues the cells whose heartbeats or silence may have consequences.
@@ -47,8 +47,10 @@ func (m *Monitor) scanLiveness(now int64) {
 	// reconnectingCount is the part of unreachableCount that is on reachable platforms.
 	var unreachablePlatformCount, disconnectedCount, unreachableCount, reconnectingCount int
 	for _, platform := range m.replicas.ListPlatforms() {
-		earlierCount := unreachableCount
+		earlierCount, link := unreachableCount, m.links[platform.Name]
+		link.confirmedAt = 0
 		for _, cell := range platform.Cells {
+			link.confirmedAt = max(link.confirmedAt, m.getConfirmedTime(cell))
 			liveness := m.findReachability(now, cell)
 			if liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
 				disconnectedCount++
@@ -60,7 +62,6 @@ func (m *Monitor) scanLiveness(now int64) {
 				m.livenessQueue.Push(cell.Name)
 			}
 		}
-		link := m.links[platform.Name]
 		link.isReachable = slices.ContainsFunc(platform.Cells, func(cell *ledger.Cell) bool { return m.isResponsive(now, cell) })
 		if link.isReachable {
 			reconnectingCount += unreachableCount - earlierCount
@@ -80,9 +81,9 @@ func (m *Monitor) scanLiveness(now int64) {
 func (m *Monitor) findReachability(now int64, cell *ledger.Cell) ledgerpb.Liveness {
 	isConnected := cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 	switch {
-	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && m.isResponsive(now, cell):
+	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && m.isResponsive(now, cell) && !m.cellLinks[cell.Name].awaitsSchedule:
 		return ledgerpb.Liveness_LIVENESS_CONNECTED
-	case isConnected && m.getHeartbeatAge(now, cell) >= unreachableTimeout:
+	case isConnected && m.getAcknowledgementAge(now, cell) >= m.getUnreachableTimeout(cell):
 		return ledgerpb.Liveness_LIVENESS_UNREACHABLE
 	}
 	return cell.Record.Liveness
@@ -95,10 +96,11 @@ func (m *Monitor) checkLiveness(now int64, cell *ledger.Cell) {
 		m.commitLiveness(now, cell, liveness)
 	}
 	switch link := m.links[cell.Record.Platform]; {
-	case cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE:
+	case cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE || m.isExcusedByLeaderLag(now, cell):
+	case !link.isReachable && m.mayBeInHandover(now, cell):
 	case !link.isReachable:
 		m.recoverUnreachableCell(now, cell)
-	case !m.reconnection.isActive && min(m.getHeartbeatAge(now, cell), now-link.reachableSince) >= m.getCellTimeout():
+	case !m.reconnection.isActive && m.hasFailedAlone(now, cell, link):
 		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
 	}
 }

@@ -50,13 +50,18 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {
 		return m.refuseDuplicate(now, cell, registration.Agent)
 	}
+	m.cellLinks[record.Name] = m.getCellLink(record.Name, registration.AwaitsSchedule)
 	m.heartbeats[record.Name] = now
 	previous, agent := record.Agent, registration.Agent
 	if previous != nil && agent != nil { // Only reports change these.
 		agent = proto.CloneOf(agent)
 		agent.SensorLost, agent.OverheadPower, agent.OverheadHeat = previous.SensorLost, previous.OverheadPower, previous.OverheadHeat
 	}
-	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
+	liveness := ledgerpb.Liveness_LIVENESS_CONNECTED
+	if registration.AwaitsSchedule && record.Liveness != liveness {
+		liveness = ledgerpb.Liveness_LIVENESS_UNREACHABLE
+	}
+	if record.Liveness == liveness && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
 	transaction := m.committer.NewTransaction(now)
@@ -69,7 +74,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	}
 	record.Agent = agent
 	if !isFencedForDisk(record) {
-		record.Liveness = ledgerpb.Liveness_LIVENESS_CONNECTED
+		record.Liveness = liveness
 	}
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if previous != nil && previous.BootId != record.Agent.GetBootId() {

@@ -28,8 +28,11 @@ type Monitor struct {
 
 	// The remaining fields are local to one term of leadership.
 	heartbeats            map[string]int64
+	cellLinks             map[string]cellLink
 	leaderSince, lastScan int64
-	reconnection          massReconnection
+	// laggedAt is the time of the last RecordLeaderLag, or 0.
+	laggedAt     int64
+	reconnection massReconnection
 	// isMajorityUnreachable tells whether most platforms were unreachable at the last scan.
 	isMajorityUnreachable bool
 	// recoveries holds the pending recoveries of the cells of unreachable platforms, in order of time.
@@ -40,6 +43,8 @@ type Monitor struct {
 type groundLink struct {
 	isReachable    bool
 	reachableSince int64
+	// confirmedAt is the time of the last response that any of those cells has answered.
+	confirmedAt int64
 }
 
 // NewMonitor returns a monitor that has observed no record.
@@ -47,7 +52,7 @@ func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecyc
 	return &Monitor{
 		state: state, committer: committer, placer: placer, replicas: replicas,
 		health: cellHealth{series: map[seriesKey]failureSeries{}}, duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
-		links: map[string]groundLink{}, heartbeats: map[string]int64{}, recoveries: map[string][]recovery{},
+		links: map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
 	}
 }
 
@@ -72,10 +77,11 @@ func (m *Monitor) Observe(change *ledger.Change) {
 // BecomeLeader restarts the timers, so that an election fences no cell.
 func (m *Monitor) BecomeLeader(now int64) {
 	clear(m.heartbeats)
+	clear(m.cellLinks)
 	clear(m.health.series)
 	clear(m.duplicates.refusals)
 	clear(m.recoveries)
-	m.leaderSince, m.lastScan = now, now
+	m.leaderSince, m.lastScan, m.laggedAt = now, now, 0
 	m.reconnection, m.isMajorityUnreachable = massReconnection{}, false
 }
 

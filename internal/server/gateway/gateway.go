@@ -32,6 +32,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/base/framed"
+	"github.com/kobalt-orbital/umbra/internal/base/progress"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
@@ -44,7 +45,9 @@ const (
 	maxStreamsPerClient = 16384
 	windowBytes         = 4 << 20
 	handshakeTimeout    = 10 * time.Second
-	acceptRetryDelay    = 50 * time.Millisecond
+	// nodeHandshakeTimeout lets all the agents of a platform connect at once over a slow link.
+	nodeHandshakeTimeout = 30 * time.Second
+	acceptRetryDelay     = 50 * time.Millisecond
 )
 
 var errRawOnly = errors.New("the gateway serves only " + pki.RaftProtocol + " at present")
@@ -217,11 +220,15 @@ func (g *Gateway) Close() {
 
 func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 	var offersHTTP1 atomic.Bool
+	watchdog, ctx, cancel := progress.StartWatchdog(context.Background(), handshakeTimeout)
 	connection := tls.Server(tcpConnection, g.admitHandshake(g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
 		offersHTTP1.Store(slices.Contains(offered, "http/1.1"))
-		return selectProtocol(offered)
+		protocol := selectProtocol(offered)
+		if protocol == pki.FramedProtocol || protocol == pki.NodeProtocol {
+			watchdog.SetTimeout(nodeHandshakeTimeout)
+		}
+		return protocol
 	})))
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	err := connection.HandshakeContext(ctx)
 	cancel()
 	if err != nil {

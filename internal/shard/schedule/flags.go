@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -13,21 +15,24 @@ type FlagTracker struct {
 	// movePlatforms holds the platforms that yield to each evacuating task, and moveCounts their number by platform.
 	movePlatforms map[uint64][]string
 	moveCounts    map[string]int
+	// silentCells holds each platform's unreachable cells. Flags share its slices, so those never change.
+	silentCells map[string][]*agentpb.CellAddress
 }
 
 // NewFlagTracker returns the tracker of an empty ledger.
 func NewFlagTracker() *FlagTracker {
-	return &FlagTracker{cellPlatforms: map[string]string{}, movePlatforms: map[uint64][]string{}, moveCounts: map[string]int{}}
+	return &FlagTracker{cellPlatforms: map[string]string{}, movePlatforms: map[uint64][]string{}, moveCounts: map[string]int{}, silentCells: map[string][]*agentpb.CellAddress{}}
 }
 
 // MakeFlags returns the flags of the platform's cells.
 func (t *FlagTracker) MakeFlags(platform string) *agentpb.ScheduleFlags {
-	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0}
+	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0, SilentCells: t.silentCells[platform]}
 }
 
 // Observe calls notify for each platform whose flags change.
 func (t *FlagTracker) Observe(change *ledger.Change, notify func(platform string)) {
 	for _, cell := range change.Transaction.Cells {
+		t.observeLiveness(cell, notify)
 		t.cellPlatforms[cell.Name] = cell.Platform
 		if cell.Deleted {
 			delete(t.cellPlatforms, cell.Name)
@@ -47,6 +52,22 @@ func (t *FlagTracker) Observe(change *ledger.Change, notify func(platform string
 			t.addMove(task.New, notify)
 		}
 	}
+}
+
+func (t *FlagTracker) observeLiveness(cell *ledgerpb.Cell, notify func(platform string)) {
+	silentCells, address := t.silentCells[cell.Platform], cell.Agent.GetAddress()
+	isCell := func(silent *agentpb.CellAddress) bool { return silent.Cell == cell.Name }
+	index := slices.IndexFunc(silentCells, isCell)
+	isSilent := cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !cell.Deleted
+	if index < 0 && !isSilent || index >= 0 && isSilent && silentCells[index].Address == address {
+		return
+	}
+	silentCells = slices.DeleteFunc(slices.Clone(silentCells), isCell)
+	if isSilent {
+		silentCells = append(silentCells, &agentpb.CellAddress{Cell: cell.Name, Address: address})
+	}
+	t.silentCells[cell.Platform] = silentCells
+	notify(cell.Platform)
 }
 
 // addMove counts the move on its source's platform. The only copy of a failing cell's

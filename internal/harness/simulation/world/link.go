@@ -1,13 +1,18 @@
 package world
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Link is a platform's ground link or crosslink. The zero value is ideal.
 type Link struct {
 	RoundTrip time.Duration
 	// BytesPerSecond caps each direction. Zero means no cap.
 	BytesPerSecond int64
-	LossPercent    int
+	// CappedUntil, unless it is 0, is when BytesPerSecond ceases to hold up the bytes already queued.
+	CappedUntil time.Duration
+	LossPercent int
 	// Until DownUntil the link drops packets, and streams wait.
 	DownUntil time.Duration
 	// busyUntil is the end of the queue away from the platform, and of that toward it.
@@ -35,8 +40,8 @@ func (n *Network) CrossLinks(from, to string, byteCount int64) (delay time.Durat
 			if hop.IsInbound {
 				busyUntil = &hop.busyUntil[1]
 			}
-			arrival = max(arrival, *busyUntil) + time.Duration(byteCount)*time.Second/time.Duration(hop.BytesPerSecond)
-			*busyUntil = arrival
+			*busyUntil = max(arrival, *busyUntil) + time.Duration(byteCount)*time.Second/time.Duration(hop.BytesPerSecond)
+			arrival = max(arrival, min(*busyUntil, cmp.Or(hop.CappedUntil, *busyUntil)))
 		}
 		arrival += hop.RoundTrip / 2
 	}

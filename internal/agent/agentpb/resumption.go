@@ -1,0 +1,77 @@
+package agentpb
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// HeldSchedule is what a cell has of its schedule when it registers. The leader then sends only the other records.
+//
+// Records are compared by content. A sequence number would need a leader that
+// remembers every change since then, and a restored ledger uses its numbers again.
+type HeldSchedule struct {
+	Tasks   []*ledgerpb.Task
+	Objects []*ledgerpb.Object
+}
+
+// computeTaskDigest leaves out the spec, which changes only with Task.Revision, and whose env the agent holds decrypted.
+func computeTaskDigest(task *ledgerpb.Task) uint64 {
+	encoded, _ := ledger.ReplaceSpec(task, nil).MarshalVT() // A committed record has an encoding.
+	return xxhash.Sum64(encoded)
+}
+
+func computeObjectDigest(object *ledgerpb.Object) uint64 {
+	encoded, _ := object.MarshalVT() // A committed record has an encoding.
+	return xxhash.Sum64(encoded)
+}
+
+// ListDigests returns the value of HeldRecords.Digests.
+func (h HeldSchedule) ListDigests() []uint64 {
+	digests := make([]uint64, 0, len(h.Tasks)+len(h.Objects))
+	for _, task := range h.Tasks {
+		digests = append(digests, computeTaskDigest(task))
+	}
+	for _, object := range h.Objects {
+		digests = append(digests, computeObjectDigest(object))
+	}
+	return digests
+}
+
+// OmitHeldRecords removes from update, a full one, the records that digests lists, and marks them in update.Unchanged.
+func OmitHeldRecords(update *ScheduleUpdate, digests []uint64) {
+	if len(digests) == 0 {
+		return
+	}
+	indexes := make(map[uint64]int, len(digests))
+	for index, digest := range digests {
+		indexes[digest] = index
+	}
+	update.Unchanged = make([]byte, (len(digests)+7)/8)
+	markIfHeld := func(digest uint64) bool {
+		index, isHeld := indexes[digest]
+		if isHeld {
+			update.Unchanged[index/8] |= 1 << (index % 8)
+		}
+		return isHeld
+	}
+	update.Tasks = slices.DeleteFunc(update.Tasks, func(task *ledgerpb.Task) bool { return markIfHeld(computeTaskDigest(task)) })
+	update.Objects = slices.DeleteFunc(update.Objects, func(object *ledgerpb.Object) bool { return markIfHeld(computeObjectDigest(object)) })
+}
+
+// Restore undoes OmitHeldRecords for the digests of h.
+func (h HeldSchedule) Restore(update *ScheduleUpdate) {
+	for index := range min(8*len(update.Unchanged), len(h.Tasks)+len(h.Objects)) {
+		switch {
+		case update.Unchanged[index/8]&(1<<(index%8)) == 0:
+		case index < len(h.Tasks):
+			update.Tasks = append(update.Tasks, h.Tasks[index])
+		default:
+			update.Objects = append(update.Objects, h.Objects[index-len(h.Tasks)])
+		}
+	}
+	update.Unchanged = nil
+}

@@ -1,0 +1,8 @@
+package planner
+
+import "github.com/kobalt-orbital/umbra/internal/planner/liveness"
+
+// RecordLinkStatus is RecordHeartbeat with what the heartbeat shows about the cell's ground link.
+func (p *Planner) RecordLinkStatus(now int64, cell string, status liveness.LinkStatus) {
+	p.liveness.RecordLinkStatus(max(now, p.state.Time()), cell, status)
+}

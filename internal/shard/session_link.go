@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/roundtrip"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
+)
+
+// sessionLink is what the requests of a session show about its link. It is safe for concurrent use. Times are in milliseconds.
+type sessionLink struct {
+	mutex     sync.Mutex
+	estimator roundtrip.Estimator
+	// status is as of the last request, which arrived at receivedAt.
+	status     liveness.LinkStatus
+	receivedAt int64
+	// unsentSample is the last round trip, until a response has carried it.
+	unsentSample int64
+}
+
+// observeRequest reports whether request is the first to acknowledge the session's schedules.
+func (l *sessionLink) observeRequest(now int64, request *agentpb.SessionRequest) (isAcknowledgement bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isAcknowledgement = l.status.AwaitsSchedule && !request.AwaitsSchedules
+	l.status, l.receivedAt = liveness.LinkStatus{AwaitsSchedule: request.AwaitsSchedules, LiveNeighbors: request.LiveNeighbors}, now
+	if request.EchoedTime != 0 {
+		l.status.Lag = max(0, now-request.EchoedTime)
+		l.unsentSample = min(max(1, l.status.Lag-int64(request.EchoDelay)), roundtrip.MaxAllowance)
+		l.estimator.AddSample(l.unsentSample)
+	}
+	l.status.Allowance = l.estimator.GetAllowance()
+	if request.EchoedTime == 0 {
+		l.status.Allowance = min(int64(request.TimeoutAllowance), roundtrip.MaxAllowance)
+	}
+	return isAcknowledgement
+}
+
+// getStatus returns the status of the last request, with its lag as of now.
+func (l *sessionLink) getStatus(now int64) liveness.LinkStatus {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := l.status
+	status.Lag += max(0, now-l.receivedAt)
+	return status
+}
+
+// isSilent reports whether no request has arrived for timeout, plus the link's allowance.
+func (l *sessionLink) isSilent(now, timeout int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now-l.receivedAt >= timeout+l.status.Allowance
+}
+
+// takeSample returns the value of SessionResponse.RoundTrip, and by how much the next keepalive may then be delayed.
+func (l *sessionLink) takeSample() (roundTrip uint32, keepaliveDelay int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	roundTrip, l.unsentSample = uint32(l.unsentSample), 0
+	return roundTrip, l.estimator.GetHeartbeatDelay()
+}
+
+func (l *sessionLink) getBatchDelay() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.estimator.GetBatchDelay()
+}

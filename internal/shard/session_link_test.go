@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
+)
+
+// reconnect registers cell 0 in a new session, as an agent with held does.
+func (f *fixture) reconnect(held agentpb.HeldSchedule) *testAgent {
+	agent, registration := &testAgent{}, makeRegistration(0)
+	agent.session, registration.AwaitsSchedule = f.OpenSession(agent), true
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{
+		Registrations: []*ledgerpb.Registration{registration}, AwaitsSchedules: true,
+		HeldRecords: []*agentpb.HeldRecords{{Cell: registration.Cell, Digests: held.ListDigests()}},
+	})
+	f.settle()
+	return agent
+}
+
+func TestCellIsConnectedOnlyOnceItHasAcknowledgedItsSchedule(t *testing.T) {
+	f, agent := newLeader(t, 1)
+	expectLiveness := func(expected ledgerpb.Liveness) {
+		t.Helper()
+		if actual := f.state.Cell(makeRegistration(0).Cell).Record.Liveness; actual != expected {
+			t.Fatalf("liveness = %v, expected %v", actual, expected)
+		}
+	}
+	for range 20 {
+		f.log.now += 1_000
+		agent = f.reconnect(agentpb.HeldSchedule{})
+	}
+	expectLiveness(ledgerpb.Liveness_LIVENESS_UNREACHABLE)
+
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{})
+	f.log.now += heartbeatInterval
+	f.settle()
+	expectLiveness(ledgerpb.Liveness_LIVENESS_CONNECTED)
+}
+
+func TestNewSessionCarriesOnlyTheChangedRecords(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	f.submit(makeSubmit("a", "kept"), makeSubmit("a", "removed"))
+	f.settle()
+	held := agentpb.HeldSchedule{Tasks: schedule.MakeFullUpdate(f.state.Cell(makeRegistration(0).Cell), 0).Tasks}
+	f.submit(makeCancel("a", "removed"), makeSubmit("a", "added"))
+	f.settle()
+
+	update := f.reconnect(held).takeUpdates()[0]
+	if len(held.Tasks) != 2 || len(update.Tasks) != 1 || update.Tasks[0].RequestId != "added" {
+		t.Fatalf("sent tasks = %v to an agent with %d, expected only the added one", update.Tasks, len(held.Tasks))
+	}
+	if held.Restore(update); len(update.Tasks) != 2 || update.Tasks[1].RequestId != "kept" {
+		t.Errorf("restored tasks = %v, expected the added and the kept one", update.Tasks)
+	}
+}
