@@ -132,7 +132,7 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 	spec := task.Spec
 	best := p.fleet.getBestRating(now, spec)
 	if best == (timeline.Load{}) && len(spec.Platforms) > 0 {
-		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
+		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}).ConfiningGroup = spec.Pipeline.GetGroup()
 		return true
 	}
 	if rejectAboveRating(now, task, best) {

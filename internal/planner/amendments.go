@@ -228,6 +228,19 @@ func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]
 	}
 	if !p.rejectInfeasible(now, task) && !p.requireApproval(now, task) {
 		lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED})
+		p.estimateRestart(now, task, owner)
 	}
 	return nil, nil
+}
+
+// estimateRestart gives the deferral of task, a requeued one, the start that its retry is expected to find.
+func (p *Planner) estimateRestart(now int64, task *ledgerpb.Task, owner *tenant) {
+	if ledger.IsFinished(task) || ledger.IsBlocked(task) {
+		return
+	}
+	nominee := p.nominateTask(now, task, owner)
+	if nominee.cell != nil {
+		nominee.start = estimate(nominee.profile[0].Start)
+	}
+	setEstimatedWindow(now, task, nominee.start)
 }

@@ -111,7 +111,12 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	task.ExtendedAt = now
-	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
+	cause := lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED}
+	if task.ExtraWork == 0 {
+		// The job has started late or lacked power, and needs no more time than it declared.
+		cause = p.findBlockingCause(now, task, cell, isAsRequested(now, task, profile))
+	}
+	lifecycle.DecideTask(now, task, cause)
 	return p.mergeRevisions(now, quotaVictims, displaced), true
 }
 

@@ -225,15 +225,20 @@ func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomin
 		task.StorageCells = nominee.storageCells
 	}
 	lifecycle.DecideTask(now, task, nominee.cause)
+	setEstimatedWindow(now, task, nominee.start)
+	return nominee.victims
+}
+
+// setEstimatedWindow states start, unless that is 0, in the uncommitted decision of task.
+func setEstimatedWindow(now int64, task *ledgerpb.Task, start estimate) {
 	switch decision := task.Decision; {
-	case nominee.start == 0:
-	case nominee.start.isSelected():
-		decision.WindowStart = int64(nominee.start)
+	case start == 0:
+	case start.isSelected():
+		decision.WindowStart = int64(start)
 		decision.WindowEnd = decision.WindowStart + lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power
 	default:
 		decision.WindowUnlikely = true
 	}
-	return nominee.victims
 }
 
 // exchangeWindow gives task, a new record with an advance reservation, another that ends before latestEnd,

@@ -30,7 +30,7 @@ func TestLostProgressExtendsReservationAheadOfBookedTask(t *testing.T) {
 	s.advance(10 * second)
 
 	s.execute(s.newProgressCommand(task, 1800*watt*5*second))
-	expectEqual(t, "window end", s.expectDecision("behind", accepted, "RESERVATION_EXTENDED").WindowEnd, s.now+15*second+lifecycle.ProfilePadding)
+	expectEqual(t, "window end", s.expectDecision("behind", accepted, "WITHIN_BUDGET").WindowEnd, s.now+15*second+lifecycle.ProfilePadding)
 	s.advance(2 * minute)
 	s.expectStatus("booked", pb.Status_STATUS_SUCCEEDED)
 }

@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -17,9 +15,19 @@ func TestRequeueOnAnIdleShardEstimatesAPromptStart(t *testing.T) {
 	decision := s.expectDecision("task", deferred, "TASK_REQUEUED")
 	s.advance(second)
 	s.expectStatus("task", pb.Status_STATUS_STARTED)
-	var violation error
-	if decision.WindowStart > s.now {
-		violation = fmt.Errorf("window_start=%d, expected at most %d", decision.WindowStart, s.now)
+	if decision.WindowStart > s.now || decision.WindowUnlikely {
+		t.Errorf("window_start=%d window_unlikely=%t, expected a likely start by %d", decision.WindowStart, decision.WindowUnlikely, s.now)
 	}
-	require.ExpectedFailure(t, "requeue-misstates-start", violation)
+}
+
+func TestRequeueOnAFullCellEstimatesTheEndOfItsJob(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.execute(newExitCommand(s.submit("task", 100, minute, hour), &pb.ExitReport{ExitCode: 1}))
+	s.submit("other", 1750, 20*minute, 21*minute)
+
+	s.tryWithFinished(newRequeueCommand("task", nil))
+
+	if wait := s.expectDecision("task", deferred, "TASK_REQUEUED").WindowStart - s.now; wait < 20*minute || wait > 21*minute {
+		t.Errorf("estimated wait = %d ms, expected about 20 minutes", wait)
+	}
 }

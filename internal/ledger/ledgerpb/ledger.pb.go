@@ -2270,9 +2270,11 @@ type Decision struct {
 	// The plan of capacity has no start for the waitlisted task before its latest one.
 	WindowUnlikely bool `protobuf:"varint,81,opt,name=window_unlikely,json=windowUnlikely,proto3" json:"window_unlikely,omitempty"`
 	// The verdict that caused this decision, or nil.
-	Verdict       *Verdict `protobuf:"bytes,120,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdict *Verdict `protobuf:"bytes,120,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The group of a task that was rejected because its platforms have no cell in that group's shard.
+	ConfiningGroup string `protobuf:"bytes,260,opt,name=confining_group,json=confiningGroup,proto3" json:"confining_group,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2429,6 +2431,13 @@ func (x *Decision) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Decision) GetConfiningGroup() string {
+	if x != nil {
+		return x.ConfiningGroup
+	}
+	return ""
 }
 
 // DecisionChange is one difference between the request and the grant.
@@ -4797,7 +4806,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
 	"avoidUntil\x12!\n" +
 	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\x12'\n" +
-	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\xbc\x05\n" +
+	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\xe6\x05\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -4821,7 +4830,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"dependency\x18P \x01(\tR\n" +
 	"dependency\x12'\n" +
 	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\x12/\n" +
-	"\averdict\x18x \x01(\v2\x15.umbra.ledger.VerdictR\averdict\"r\n" +
+	"\averdict\x18x \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12(\n" +
+	"\x0fconfining_group\x18\x84\x02 \x01(\tR\x0econfiningGroup\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +

@@ -98,6 +98,9 @@ func describeReason(decision *ledgerpb.Decision) string {
 	if decision.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE {
 		return "cell " + decision.Cell + " is unreachable; " + cause
 	}
+	if decision.ConfiningGroup != "" {
+		return "all tasks of group " + strconv.Quote(decision.ConfiningGroup) + " run in one shard, which has no cell on the task's platforms"
+	}
 	if decision.Dependency != "" {
 		return cause + ": " + strconv.Quote(decision.Dependency)
 	}
