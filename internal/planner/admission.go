@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -233,7 +234,7 @@ func (p *Planner) findExpiryCause(now int64, task *ledgerpb.Task, owner *tenant)
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
 func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
 	if ledger.IsBlocked(task) {
-		lifecycle.RejectTask(now, task, waitingForDependencies)
+		lifecycle.RejectTask(now, task, dependency.WaitingCause)
 		return
 	}
 	if p.liveness.AwaitResult(now, task, cause.Reason) {
@@ -284,7 +285,7 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 		task.Decision = proto.CloneOf(task.Decision)
 		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
 	case ledger.IsBlocked(task):
-		p.explainBlockedTask(now, task)
+		p.dependencies.ExplainBlockedTask(now, task)
 	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
 		p.liveness.ExplainUnreachableCell(now, task)
 	case ledger.HasJobExited(task):

@@ -219,7 +219,7 @@ func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]
 		return p.admitWithDependencies(now, task, owner)
 	}
 	if task.Spec.Pipeline != nil {
-		if refusal := p.resolveDependencies(now, task); refusal != nil || ledger.IsFinished(task) {
+		if refusal := p.dependencies.ResolveDependencies(now, task, p.finishedTasks); refusal != nil || ledger.IsFinished(task) {
 			return nil, refusal
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/calls"
 )
 
 func newDeleteCommand(tenant string, callID uint64) *pb.Command {
@@ -22,14 +23,15 @@ func TestDelayedDeletionSparesLaterArtifact(t *testing.T) {
 	s.execute(newDeleteCommand("a", 3))
 	expectEqual(t, "refusal of the delayed creation", createArtifact(2).Refusal, pb.Refusal_REFUSAL_NOT_FOUND)
 	expected := createArtifact(4).Object
-	for callID := range uint64(2 * tenantBucketCount * callsPerBucket) {
+	for callID := range uint64(2 * calls.TenantBucketCount * calls.BucketCapacity) {
 		s.tryCommand(newDeleteCommand("b", callID))
 	}
 
 	expectEqual(t, "refusal of the refused deletion", s.tryCommand(newDeleteCommand("a", 1)).Refusal, pb.Refusal_REFUSAL_NOT_FOUND)
 	expectEqual(t, "repeated", s.execute(newDeleteCommand("a", 3)).Repeated, true)
 	expectEqual(t, "id in the repeated creation", createArtifact(4).Object.GetId(), expected.Id)
-	expectEqual(t, "bytes of a full bucket", len(s.state.Setting(getCallKey(newDeleteCommand("b", 1)).bucket).Value), callsPerBucket*callRecordBytes)
+	const callRecordBytes = 9
+	expectEqual(t, "bytes of a full bucket", len(s.state.Setting(`calls/tenant/"b"/1`).Value), calls.BucketCapacity*callRecordBytes)
 }
 
 func TestWriteFromOutdatedReadIsRefused(t *testing.T) {

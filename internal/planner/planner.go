@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/arraylock"
+	"github.com/kobalt-orbital/umbra/internal/planner/calls"
 	"github.com/kobalt-orbital/umbra/internal/planner/cancellation"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
@@ -44,6 +45,7 @@ type Planner struct {
 	migrations    *migration.Manager
 	dependencies  *dependency.Graph
 	cancellations *cancellation.Manager
+	calls         *calls.Log
 	arrayLocks    *arraylock.Locks
 	fleet         fleet
 	tenants       tenantIndex
@@ -89,6 +91,7 @@ func New(state *ledger.State) *Planner {
 	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)
 	p.dependencies = dependency.NewGraph(state, p.committer, p)
 	p.cancellations = cancellation.NewManager(state, p.committer, p.makeCancelledTask)
+	p.calls = calls.NewLog(state, p.committer)
 	p.arrayLocks = arraylock.NewLocks(state, p.committer)
 	existing := &ledger.Change{}
 	for setting := range state.Settings("") {
@@ -221,11 +224,7 @@ func (p *Planner) Execute(now int64, command *ledgerpb.Command) (result *ledgerp
 		return refusal
 	}
 	now, p.committer.Audit = max(now, p.state.Time()), command.Audit
-	if key := getCallKey(command); key.id != 0 {
-		result = p.executeOnce(now, command, key)
-	} else {
-		result = p.executeCommand(now, command)
-	}
+	result = p.calls.ExecuteOnce(now, command, func() *ledgerpb.Result { return p.executeCommand(now, command) })
 	p.committer.Audit = nil
 	return result
 }
@@ -402,3 +401,6 @@ type (
 		exitCode int32
 	}
 )
+
+// GetCallLog returns the recorded calls.
+func (p *Planner) GetCallLog() *calls.Log { return p.calls }

@@ -54,7 +54,7 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		old := p.state.Task(object.Id)
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
-			p.replaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+			p.dependencies.ReplaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
 			lifecycle.DecideTask(now, task, replication.RestoredCause)
 			_ = p.committer.CommitTasks(now, task)
 		}
@@ -204,7 +204,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	ledger.SetAmendment(task, p.findLostExtension(task))
 	if task.Spec.Pipeline != nil {
 		slices.Sort(blockerIDs)
-		p.replaceDependencies(task, inputs, slices.Compact(blockerIDs))
+		p.dependencies.ReplaceDependencies(task, inputs, slices.Compact(blockerIDs))
 	}
 	if cause, isRequired := p.findApprovalCause(task); isRequired && !repetition.hasRun {
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)

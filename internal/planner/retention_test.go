@@ -1,17 +1,21 @@
 package planner
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/calls"
 )
 
 func TestLaterCallsDisplaceNoRecentRecord(t *testing.T) {
 	s := newTestShard(t, 2, 2)
 	// All of these IDs are in one bucket.
-	tryDeletion := func(index uint64) *pb.Result { return s.tryCommand(newDeleteCommand("a", 1+index*tenantBucketCount)) }
-	const capacity = maxPageCount*callsPerBucket + 1
+	tryDeletion := func(index uint64) *pb.Result {
+		return s.tryCommand(newDeleteCommand("a", 1+index*calls.TenantBucketCount))
+	}
+	const capacity = calls.MaxPageCount*calls.BucketCapacity + 1
 	for index := range uint64(capacity) {
 		expectEqual(t, "refusal without an artifact", tryDeletion(index).Refusal, pb.Refusal_REFUSAL_NOT_FOUND)
 	}
@@ -22,13 +26,19 @@ func TestLaterCallsDisplaceNoRecentRecord(t *testing.T) {
 	expectEqual(t, "refusal of the delayed attempt", tryDeletion(0).Refusal, pb.Refusal_REFUSAL_NOT_FOUND)
 	expectEqual(t, "refusal beyond the capacity", tryDeletion(capacity).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
 	index := uint64(capacity)
-	for _, expectedPageCount := range []int{maxPageCount, maxPageCount, 2} {
-		s.now += callRetention + int64(index-capacity)
-		for range callsPerBucket {
+	for _, expectedPageCount := range []int{calls.MaxPageCount, calls.MaxPageCount, 2} {
+		s.now += calls.Retention + int64(index-capacity)
+		for range calls.BucketCapacity {
 			tryDeletion(index)
 			index++
 		}
-		expectEqual(t, "page count", len(s.planner.listCallPages(getCallKey(newDeleteCommand("a", 1)))), expectedPageCount)
+		pageCount := 0
+		for setting := range s.state.Settings("") {
+			if strings.HasPrefix(setting.Key, `calls/tenant/"a"/1/`) {
+				pageCount++
+			}
+		}
+		expectEqual(t, "page count", pageCount, expectedPageCount)
 	}
 }
 

@@ -90,7 +90,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 			result.Settings = append(result.Settings, setting)
 		}
 	case *shardpb.Query_RefusedCalls:
-		result.RefusedCalls, result.NextPageToken = c.planner.ListRefusedCalls(page.Token, page.Size)
+		result.RefusedCalls, result.NextPageToken = c.planner.GetCallLog().ListRefusedCalls(page.Token, page.Size)
 	case *shardpb.Query_Policy:
 		result.Policy = state.Policy()
 	case *shardpb.Query_QuotaReport:

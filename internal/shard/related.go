@@ -57,7 +57,7 @@ func (c *Core) executeCommand(now int64, queued *queuedCommand, finished *ledger
 	case finished != nil && submit != nil && (!submit.HasOwner || submit.ForwardTo == nil) && ledger.MayHaveLostRequeue(finished, c.state.GetPendingRestoreTime()):
 		result = refuseUntilInventories(finished)
 	case finished != nil && getAmendment(command) == nil:
-		result = c.planner.RecordAnswer(now, command, finished, answerFromFinishedTask(command, finished))
+		result = c.planner.GetCallLog().RecordAnswer(now, command, finished, answerFromFinishedTask(command, finished))
 	case finished != nil && finished.Status != ledgerpb.Status_STATUS_FORWARDED && !c.hasExpired(finished, now):
 		result, err = c.executeWithDependencies(now, queued, finished)
 	case getDependentSubmission(command) != nil:

@@ -64,13 +64,13 @@ func listMutations() []mutation {
 			{"planner/dependency/graph.go", "&& g.producers[task.Id] != nil {", "&& g.producers[task.Id] != nil && false {"},
 		}},
 		{name: "requeue-once", edits: []edit{
-			{"planner/calls.go", "&& isRefuse\n", "&& (isRefuse || command.GetRequeue() != nil)\n"},
+			{"planner/calls/log.go", "&& isRefuse\n", "&& (isRefuse || command.GetRequeue() != nil)\n"},
 		}},
 		{name: "call-record", edits: []edit{
-			{"planner/calls.go", "if id == key.id {", "if id == key.id && false {"},
+			{"planner/calls/log.go", "if id == key.id {", "if id == key.id && false {"},
 		}},
 		{name: "finished-task-call-record", edits: []edit{
-			{"planner/calls.go", "if key.id == 0 || finished.Status", "if true || finished.Status"},
+			{"planner/calls/log.go", "if key.id == 0 || finished.Status", "if true || finished.Status"},
 		}},
 		{name: "approval-after-requeue", edits: []edit{
 			{"planner/lost_changes.go", "<= threshold || task.Approved {", "<= threshold || task.Approved || task.RequeueCount > 0 {"},

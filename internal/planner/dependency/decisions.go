@@ -1,0 +1,121 @@
+package dependency
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// WaitingCause is the cause of a blocked task's decisions.
+var WaitingCause = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES}
+
+// ResolveDependencies gives task, a new record, a spec with the ids of its inputs and
+// of its unfinished dependencies, or rejects it if one has not succeeded. It returns a refusal, or nil.
+// finished holds the final records of the dependencies that are not live, by request ID.
+func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map[string]*ledgerpb.Task) *ledgerpb.Result {
+	group, dependencies := task.Spec.Pipeline.Group, map[string]*ledgerpb.Task{}
+	var blockerIDs []uint64
+	var failedID string
+	for requestID := range ledger.ListDependencies(task.Spec) {
+		dependency := g.state.FindTask(task.Tenant, requestID)
+		if dependency == nil {
+			dependency = finished[requestID]
+		}
+		switch {
+		case dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Spec.Pipeline.GetGroup() != group:
+			return ledger.RefuseUnknownDependency(requestID, group)
+		case !ledger.IsFinished(dependency):
+			blockerIDs = append(blockerIDs, dependency.Id)
+		case dependency.Status != ledgerpb.Status_STATUS_SUCCEEDED && failedID == "":
+			failedID = requestID
+		}
+		dependencies[requestID] = dependency
+	}
+	if len(dependencies) == 0 {
+		return nil
+	}
+	if failedID != "" {
+		rejectForDependency(now, task, failedID)
+		return nil
+	}
+	inputs := slices.Clone(task.Spec.Inputs)
+	for index, input := range inputs {
+		if producer := dependencies[input.Task]; producer != nil {
+			if len(producer.Checkpoint.GetContent().GetResultTree()) > 0 && g.state.Object(producer.Id) == nil {
+				return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "spec.inputs names the task %q, whose outputs have expired", input.Task)
+			}
+			if task.Epoch > 0 && input.TaskId != producer.Id {
+				return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "spec.inputs names the task %q, which has expired and been submitted again since this one ran", input.Task)
+			}
+			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producer.Id, Path: input.Path}
+		}
+	}
+	slices.Sort(blockerIDs)
+	g.ReplaceDependencies(task, inputs, slices.Compact(blockerIDs))
+	return nil
+}
+
+// ReplaceDependencies revises the spec of task, a new record. Without blockers, it fills in the sizes of inputs, a slice that it may modify.
+func (g *Graph) ReplaceDependencies(task *ledgerpb.Task, inputs []*ledgerpb.Input, blockerIDs []uint64) {
+	for index, input := range inputs {
+		if input.Task != "" && len(blockerIDs) == 0 {
+			sizeBytes := g.state.Object(input.TaskId).GetContent().GetResultBytes()
+			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: input.TaskId, Path: input.Path, SizeBytes: sizeBytes}
+		}
+	}
+	spec := ledger.ReviseSpec(task)
+	spec.Inputs = inputs
+	spec.Pipeline = &ledgerpb.Pipeline{Group: spec.Pipeline.Group, DependsOn: spec.Pipeline.DependsOn, BlockerIds: blockerIDs}
+}
+
+func rejectForDependency(now int64, task *ledgerpb.Task, requestID string) {
+	lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED}).Dependency = requestID
+}
+
+// HoldBlockedTask defers or rejects task, a new record that is blocked. If all of its producers have succeeded, it unblocks it and returns false.
+func (g *Graph) HoldBlockedTask(now int64, task *ledgerpb.Task) bool {
+	if failedID := g.FindFailedProducer(task); failedID != "" {
+		rejectForDependency(now, task, failedID)
+		return true
+	}
+	if last, finish := g.findLastProducer(now, task); last != nil {
+		lifecycle.DeferOrReject(now, task, WaitingCause)
+		estimateWindow(task, finish)
+		return true
+	}
+	g.ReplaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+	task.NeededBy = g.GetNeededBy(task)
+	return false
+}
+
+// findLastProducer returns the unfinished producer of the blocked task that is expected to finish last, and when. It returns nil if there is none.
+func (g *Graph) findLastProducer(now int64, task *ledgerpb.Task) (last *ledgerpb.Task, finish int64) {
+	for _, id := range task.Spec.Pipeline.BlockerIds {
+		if producer := g.state.Task(id); producer != nil {
+			if end := max(now, producer.Decision.WindowEnd, lifecycle.GetReservationEnd(producer)); end > finish {
+				last, finish = producer, end
+			}
+		}
+	}
+	return last, finish
+}
+
+// estimateWindow moves the window of a blocked task's new deferral, which is its latest one, to readyTime if that is earlier.
+func estimateWindow(task *ledgerpb.Task, readyTime int64) {
+	start := max(readyTime, task.Spec.EarliestStart)
+	if decision := task.Decision; start < decision.WindowStart {
+		decision.WindowStart, decision.WindowEnd = start, start+task.Spec.Duration
+	}
+}
+
+// ExplainBlockedTask gives task, a copy of a blocked task, an outlook that names the dependency that it will wait for longest.
+func (g *Graph) ExplainBlockedTask(now int64, task *ledgerpb.Task) {
+	last, finish := g.findLastProducer(now, task)
+	lifecycle.DecideTask(now, task, WaitingCause)
+	task.Decision.Dependency = last.GetRequestId()
+	estimateWindow(task, max(now, finish))
+}
