@@ -58,7 +58,7 @@ func (n *Node) isSoleVoterUnconfirmed() bool {
 		requiredCount = replicaCount
 	case assignment.MayHaveOtherVoters:
 	case n.generation != firstGeneration:
-		// After a forced recovery, a majority of them may be gone for good.
+		// After a forced recovery, a majority may be permanently unavailable, so requiredCount is 1.
 		requiredCount = 1
 	case !slices.ContainsFunc(unanswered, func(name string) bool { return !isMember(n.newestMembership, name) }):
 		// Half of an even number commit nothing alone. Waiting for learners among them would make a dead one a voter in effect.

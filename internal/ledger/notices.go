@@ -27,9 +27,9 @@ func DigestRequest(task *ledgerpb.Task) uint64 {
 	return digest.Sum64()
 }
 
-// MakeNotice returns the notice of the transaction with sequence, which replaces old or nil with task. It is nil without a cancellation, an update or a requeue.
+// NewTaskChangeRecord returns the notice of the transaction with sequence, which replaces old or nil with task. It is nil without a cancellation, an update or a requeue.
 // The rejection of a synthetic task with a checkpoint counts as a cancellation, because both leave only a version without its state on the cells.
-func MakeNotice(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice {
+func NewTaskChangeRecord(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.TaskNotice {
 	spec := task.Spec
 	isRejection := task.Status == ledgerpb.Status_STATUS_REJECTED && spec.GetExec() == nil && HasData(task.Checkpoint.GetContent())
 	isCancellation, isRequeue := task.Status == ledgerpb.Status_STATUS_CANCELLED || isRejection, old == nil && task.RequeueCount > 0
@@ -92,7 +92,7 @@ func ListNotices(change *Change) (notices []*ledgerpb.TaskNotice) {
 		}
 	}
 	for index, task := range transaction.Tasks {
-		if notice := MakeNotice(transaction.Sequence, change.Tasks[index].Old, task); notice != nil {
+		if notice := NewTaskChangeRecord(transaction.Sequence, change.Tasks[index].Old, task); notice != nil {
 			notices = append(notices, notice)
 		}
 	}

@@ -33,7 +33,7 @@ type backlog struct {
 	behindSince int64
 	// deadlineCounts counts the waiters with hasDeadlineCount by the second of their deadline.
 	deadlineCounts map[int64]int64
-	dormant        dormantTasks
+	lazyTasks      lazilyIndexedTasks
 }
 
 // waiter holds what a fill compares. The ledger has the task's record.
@@ -86,7 +86,7 @@ func (b *backlog) getFirstRequiredTime() int64 {
 }
 
 func (b *backlog) getNextWakeTime() int64 {
-	return min(b.getFirstRequiredTime(), max(b.optionalRetries.first.getKey(), b.nextOptionalAt), b.dormant.getNextWakeTime())
+	return min(b.getFirstRequiredTime(), max(b.optionalRetries.first.getKey(), b.nextOptionalAt), b.lazyTasks.getNextWakeTime())
 }
 
 // recordTickEnd notes whether the tick at now has left a deadline timer or a required retry due.
@@ -180,7 +180,7 @@ func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 	w := p.backlog.waiters[task.Id]
 	if w == nil {
-		p.backlog.dormant.count--
+		p.backlog.lazyTasks.count--
 		return
 	}
 	if counts, second := p.backlog.deadlineCounts, task.Spec.Deadline/1000; w.hasDeadlineCount {
@@ -293,7 +293,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.setDeadlineTimer(w, now+minRetryDelay)
 		}
 	}
-	p.wakeDormantTasks(now, tickWakeCount)
+	p.indexDueTasks(now, tickWakeCount)
 }
 
 // prefetchDueWaiters loads what serving the first deadline timers reads, if many are due, so that their cache misses overlap.

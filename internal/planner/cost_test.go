@@ -202,7 +202,7 @@ func BenchmarkFleet(b *testing.B) {
 }
 
 // Jobs that have outlasted their reservations each search for victims in a full fleet, on a leader that ticks only every 10 ms.
-func TestSearchesForRoomDoNotDelayAlarmsWithoutBound(t *testing.T) {
+func TestPreemptionSearchBoundsTimerLatency(t *testing.T) {
 	const maxExpectedLateness = 2 * second
 	d := newFleetDriver(t, fleetLoad{platformCount: 1, tasksPerSecond: 800, meanDuration: 2 * second, fault: agentsStall, faultyPercent: 100})
 	lateness, caughtUpAt := int64(0), d.now

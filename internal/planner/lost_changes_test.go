@@ -19,7 +19,7 @@ func (s *testShard) loseCommands(commands ...*pb.Command) *pb.InventoryReport {
 	inventory := &pb.InventoryReport{PreviousRecord: s.state.Cell(restoredCells[0]).Record}
 	for _, change := range slices.Backward(s.planner.committer.TakeChanges()) {
 		for index, task := range change.Transaction.Tasks {
-			if notice := ledger.MakeNotice(change.Transaction.Sequence, change.Tasks[index].Old, task); notice != nil {
+			if notice := ledger.NewTaskChangeRecord(change.Transaction.Sequence, change.Tasks[index].Old, task); notice != nil {
 				inventory.Notices = append(inventory.Notices, notice)
 			}
 		}
@@ -76,7 +76,7 @@ func TestLostRejectionOfASyntheticTaskIsRepeated(t *testing.T) {
 			version = newStoredResult(task, 1, 1, 0, nil)
 		}
 		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{version}}
-		if notice := ledger.MakeNotice(s.state.Sequence()+1, task, lost); notice != nil {
+		if notice := ledger.NewTaskChangeRecord(s.state.Sequence()+1, task, lost); notice != nil {
 			inventory.Notices = append(inventory.Notices, notice)
 		}
 		s.restore(second)

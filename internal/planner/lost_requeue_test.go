@@ -36,7 +36,7 @@ func TestNoticeRepeatsTheRequeueOfATaskThatHasNotRun(t *testing.T) {
 		s.setPolicy(&pb.Policy{ApprovalThreshold: threshold})
 		requeued := lifecycle.ReopenTask(s.now, task)
 		ledger.SetAmendment(requeued, &pb.Amendment{Deadline: s.now + 10*hour, Priority: task.Spec.Priority, MaxDuration: task.Spec.MaxDuration})
-		notice := ledger.MakeNotice(s.state.Sequence()+1, nil, requeued)
+		notice := ledger.NewTaskChangeRecord(s.state.Sequence()+1, nil, requeued)
 		s.restore(minute)
 
 		s.planner.RepeatLostRequeue(s.now, task, notice.Requeue, nil)

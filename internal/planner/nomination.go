@@ -40,7 +40,7 @@ func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (lifecycle.Cau
 func (p *Planner) getShortBacklog() int { return max(minShortBacklog, len(p.fleet.all.members)) }
 
 func (p *Planner) isBacklogShort() bool {
-	return len(p.backlog.waiters)+p.backlog.dormant.count < p.getShortBacklog()
+	return len(p.backlog.waiters)+p.backlog.lazyTasks.count < p.getShortBacklog()
 }
 
 // computeReservationTime returns when a task that waits in the given tier reserves in advance, in a long backlog.

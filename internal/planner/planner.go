@@ -159,7 +159,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// observeTask has a counterpart in ListDormantObservers, which must update every index that a dormant task enters.
+// observeTask has a counterpart in ListLazyObservers, which must update every index that a lazily indexed task enters.
 func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if old == nil && task == nil {
 		return

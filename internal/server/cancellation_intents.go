@@ -110,7 +110,7 @@ func (s *Server) deliverCancellations(ctx context.Context) {
 	var deliveries errgroup.Group
 	deliveries.SetLimit(maxConcurrentIntents)
 	for shard := range s.listLedGroups() {
-		// An intent outlasts any error, and the next round repeats it.
+		// On error, the intent stays stored and is retried.
 		stored, _ := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: cancellationIntentPrefix}})
 		for _, setting := range stored.GetSettings() {
 			deliveries.Go(func() error { return s.deliverCancellation(ctx, shard, stored.Time, setting) })

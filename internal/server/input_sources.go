@@ -24,7 +24,7 @@ import (
 const (
 	maxLocatedInputs     = 512
 	maxConcurrentLookups = 32
-	// A smaller input is not worth a detour through a cache that may have evicted it.
+	// Inputs below minTrackedBytes bypass peer caches, which may have evicted them.
 	minTrackedBytes = 1 << 20
 	maxTrackedCells = 3
 	trackingPeriod  = 30 * time.Minute

@@ -48,19 +48,19 @@ func (c *Core) loadState() error {
 	return nil
 }
 
-// loadEncodedTasks passes the dormant tasks of records to the planner while the ledger loads them all, and adds the others to unobserved.
+// loadEncodedTasks passes the lazily indexed tasks of records to the planner while the ledger loads them all, and adds the others to unobserved.
 func (c *Core) loadEncodedTasks(records ledger.StoredRecords, unobserved *loadedTasks) {
 	c.state.LoadStored(records, func(ledgerParts ...func()) {
 		runConcurrently(slices.Insert(ledgerParts, 0, func() {
-			dormant := make([]*ledgerpb.Task, 0, len(records.Tasks))
+			lazyTasks := make([]*ledgerpb.Task, 0, len(records.Tasks))
 			for index, task := range records.Tasks {
-				if c.planner.IsDormant(task) {
-					dormant = append(dormant, task)
+				if c.planner.CanIndexLazily(task) {
+					lazyTasks = append(lazyTasks, task)
 				} else {
 					unobserved.add(records, index)
 				}
 			}
-			runConcurrently(c.planner.ListDormantObservers(dormant)...)
+			runConcurrently(c.planner.ListLazyObservers(lazyTasks)...)
 		})...)
 	})
 }

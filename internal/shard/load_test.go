@@ -66,8 +66,8 @@ func TestLoadedTasksWithDistantReservationsStartOnTime(t *testing.T) {
 	f.enqueue(nil, commands...)
 	f.settle()
 	f.restart()
-	if !f.planner.IsDormant(f.state.FindTask("tenant", "7")) {
-		t.Fatal("task 7 is not dormant after the load")
+	if !f.planner.CanIndexLazily(f.state.FindTask("tenant", "7")) {
+		t.Fatal("task 7 is not lazily indexed after the load")
 	}
 	agent := f.leadCells(40)
 	f.submit(makeCancel("tenant", "7"))

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A dormant task has no timer within dormantLead, which suffices to create millions of waiters.
-	dormantLead = 60_000
+	// A lazily indexed task has no timer within lazyIndexLead, which suffices to create millions of waiters.
+	lazyIndexLead = 60_000
 	// Wake times are rounded down by up to this fraction of their distance.
 	wakePrecisionDivisor = 256
 	// queuedWakeLead makes the wake time of a task that belongs in a queue due at once, in order of urgency.
@@ -24,19 +24,19 @@ const (
 	loadWakeCount, tickWakeCount = 1 << 15, 256
 )
 
-// dormantTasks holds the loaded tasks that have no waiter yet, since creating one is most of what the planner
+// lazilyIndexedTasks holds the loaded tasks that have no waiter yet, since creating one is most of what the planner
 // does for a task at a restart. A reserved task that cannot start yet needs none until shortly before it can.
 // The others get theirs in the first seconds, during which the plan lacks the least urgent part of a long backlog.
-type dormantTasks struct {
+type lazilyIndexedTasks struct {
 	count int
 	// idsByWakeTime keeps the id of a task that has since changed or finished.
 	idsByWakeTime btree.Map[int64, *[]uint64]
 }
 
-// IsDormant reports whether task is an ordinary one that has never started, depends on no other record, and has no early timer.
-func (p *Planner) IsDormant(task *ledgerpb.Task) bool {
+// CanIndexLazily reports whether task is an ordinary one that has never started, depends on no other record, and has no early timer.
+func (p *Planner) CanIndexLazily(task *ledgerpb.Task) bool {
 	return task.StartedAt == 0 && !ledger.IsStarted(task) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL &&
-		!lifecycle.IsHeld(task) && len(task.Spec.Inputs) == 0 && computeFirstTimer(task) > p.state.Time()+dormantLead
+		!lifecycle.IsHeld(task) && len(task.Spec.Inputs) == 0 && computeFirstTimer(task) > p.state.Time()+lazyIndexLead
 }
 
 // computeFirstTimer returns about when the task's reservation starts, or else when it expires.
@@ -49,8 +49,8 @@ func computeFirstTimer(task *ledgerpb.Task) int64 {
 
 func computeWakeTime(now int64, task *ledgerpb.Task) int64 {
 	time, lead := computeFirstTimer(task), int64(queuedWakeLead)
-	if len(task.Reservation) > 0 && task.Spec.EarliestStart > now+dormantLead {
-		time, lead = min(time, task.Spec.EarliestStart), dormantLead
+	if len(task.Reservation) > 0 && task.Spec.EarliestStart > now+lazyIndexLead {
+		time, lead = min(time, task.Spec.EarliestStart), lazyIndexLead
 	}
 	return estimates.RoundDown(time, (time-now)/wakePrecisionDivisor) - lead
 }
@@ -61,15 +61,15 @@ func (p *Planner) BeginLoad() { p.fleet.all.plan.supply.BeginBatch() }
 // EndLoad ends what BeginLoad began.
 func (p *Planner) EndLoad() {
 	p.fleet.all.plan.supply.EndBatch()
-	p.wakeDormantTasks(p.state.Time(), loadWakeCount)
+	p.indexDueTasks(p.state.Time(), loadWakeCount)
 }
 
 // ContinueLoad does a few milliseconds of the work that a load has left. A leader's Tick includes it.
-func (p *Planner) ContinueLoad() { p.wakeDormantTasks(p.state.Time(), 8*tickWakeCount) }
+func (p *Planner) ContinueLoad() { p.indexDueTasks(p.state.Time(), 8*tickWakeCount) }
 
-// ListDormantObservers replaces ObserveLoaded for tasks with IsDormant, which must precede all others. Call each
+// ListLazyObservers replaces ObserveLoaded for tasks with CanIndexLazily, which must precede all others. Call each
 // function once. They change different indexes, may run while the ledger loads tasks, and keep no reference to a record.
-func (p *Planner) ListDormantObservers(tasks []*ledgerpb.Task) []func() {
+func (p *Planner) ListLazyObservers(tasks []*ledgerpb.Task) []func() {
 	bindTasks := func(observe func(old, task *ledgerpb.Task)) func() {
 		return func() {
 			for chunk := range slices.Chunk(tasks, ledger.PrefetchCount) {
@@ -82,11 +82,11 @@ func (p *Planner) ListDormantObservers(tasks []*ledgerpb.Task) []func() {
 	}
 	return []func(){bindTasks(p.fleet.replaceTask), bindTasks(p.margins.ReplaceTask), bindTasks(func(_, task *ledgerpb.Task) {
 		p.replaceTenantUsage(nil, task)
-		p.backlog.dormant.addTask(p.state.Time(), task)
+		p.backlog.lazyTasks.addTask(p.state.Time(), task)
 	})}
 }
 
-func (d *dormantTasks) addTask(now int64, task *ledgerpb.Task) {
+func (d *lazilyIndexedTasks) addTask(now int64, task *ledgerpb.Task) {
 	wakeTime := computeWakeTime(now, task)
 	ids, found := d.idsByWakeTime.Get(wakeTime)
 	if !found {
@@ -97,25 +97,25 @@ func (d *dormantTasks) addTask(now int64, task *ledgerpb.Task) {
 	d.count++
 }
 
-func (d *dormantTasks) getNextWakeTime() int64 {
+func (d *lazilyIndexedTasks) getNextWakeTime() int64 {
 	if wakeTime, _, found := d.idsByWakeTime.Min(); found {
 		return wakeTime
 	}
 	return Never
 }
 
-// wakeDormantTasks creates up to maxCount waiters that are due.
-func (p *Planner) wakeDormantTasks(now int64, maxCount int) {
-	dormant := &p.backlog.dormant
-	for count := 0; count < maxCount && dormant.getNextWakeTime() <= now; count++ {
-		wakeTime, ids, _ := dormant.idsByWakeTime.Min()
+// indexDueTasks creates up to maxCount waiters that are due.
+func (p *Planner) indexDueTasks(now int64, maxCount int) {
+	lazyTasks := &p.backlog.lazyTasks
+	for count := 0; count < maxCount && lazyTasks.getNextWakeTime() <= now; count++ {
+		wakeTime, ids, _ := lazyTasks.idsByWakeTime.Min()
 		id := (*ids)[0]
 		*ids = (*ids)[1:]
 		if len(*ids) == 0 {
-			dormant.idsByWakeTime.Delete(wakeTime)
+			lazyTasks.idsByWakeTime.Delete(wakeTime)
 		}
 		if task := p.state.Task(id); task != nil && needsWaiter(task) && p.backlog.waiters[id] == nil {
-			dormant.count--
+			lazyTasks.count--
 			if level := p.addWaiter(task, p.getTenant(task.Tenant)).tier; task.Revision == 1 && level < tierOverQuota {
 				p.fleet.countArrival(task, level)
 			}
