@@ -127,6 +127,7 @@ func TestRequeuedTaskIsAdmittedLikeANewOne(t *testing.T) {
 }
 
 func TestCancelledBatchStartsNothingMore(t *testing.T) {
+	t.Parallel()
 	const taskCount = 5_000
 	s := newTestShard(t, 1, 2)
 	labelled := func(spec *pb.Spec) { spec.Labels = map[string]string{"batch": "x"} }

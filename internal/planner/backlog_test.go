@@ -95,6 +95,7 @@ func TestWholeCellTaskDoesNotStarveBehindSmallOnes(t *testing.T) {
 }
 
 func TestOpeningIsFilledInBoundedTicks(t *testing.T) {
+	t.Parallel()
 	const cellCount, tasksPerCell = 64, 60
 	s := newTestShard(t, 4, cellCount/4)
 	for cell := range s.state.Cells("") {

@@ -37,6 +37,10 @@ func (d *fleetDriver) drainFaultyCells() {
 
 // Each event concerns 4,000 to 16,000 tasks, and must neither do their work in one call nor repeat it.
 func TestMassEventsTakeBoundedWorkInEachCall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	const taskCount, maxCallWork = 16_000, 3_000
 	isMoving := func(task *pb.Task) bool { return task.Move != nil }
 	isRestarted := func(task *pb.Task) bool { return task.Epoch > 1 }
@@ -203,6 +207,10 @@ func BenchmarkFleet(b *testing.B) {
 
 // Jobs that have outlasted their reservations each search for victims in a full fleet, on a leader that ticks only every 10 ms.
 func TestPreemptionSearchBoundsTimerLatency(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	const maxExpectedLateness = 2 * second
 	d := newFleetDriver(t, fleetLoad{platformCount: 1, tasksPerSecond: 800, meanDuration: 2 * second, fault: agentsStall, faultyPercent: 100})
 	lateness, caughtUpAt := int64(0), d.now

@@ -637,6 +637,7 @@ func TestJobWhoseFirstCopyIsUnaffordableGetsNoPeriodicCheckpoint(t *testing.T) {
 }
 
 func TestTenantCannotCreateUnlimitedEmptyArtifacts(t *testing.T) {
+	t.Parallel()
 	d := newDataPlane(t, 2, 2)
 	create := func(index int, expected pb.Refusal) {
 		d.execute(&pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{

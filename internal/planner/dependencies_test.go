@@ -132,6 +132,7 @@ func TestApprovalDoesNotUnblockATask(t *testing.T) {
 }
 
 func TestCostIsLinearInTheDependencies(t *testing.T) {
+	t.Parallel()
 	const producerCount = 10_000
 	measureCost := func(dependencyCount int) (cost int64, consumerRevision uint64) {
 		s := newTestShard(t, 1, 2)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestScheduledEvictionOutlastsRandomDecisions(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, s := rand.New(rand.NewPCG(seed, 3)), newTestShard(t, 3, 1)

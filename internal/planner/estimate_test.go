@@ -12,6 +12,7 @@ func (s *testShard) explain(requestID string) *pb.Decision {
 }
 
 func TestEstimatedWindowsHoldAndMatchExplanations(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		quota   *pb.Quota
 		options []specOption
@@ -90,6 +91,10 @@ func TestBatchTaskIsWarnedUnderStandardOverloadAndRunsAfterIt(t *testing.T) {
 }
 
 func TestSmallTenantsArrayRunsAheadOfBatchWorkAndFloods(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	for name, option := range map[string]specOption{"batch": asBatch, "standard": func(*pb.Spec) {}} {
 		t.Run(name, func(t *testing.T) {
 			const arraySize = 77
@@ -146,6 +151,7 @@ func (s *testShard) expectAccurateWindows(decisions map[string]*pb.Decision) {
 }
 
 func TestEstimatesOfAGrowingBacklogCountOnlyArrivalsThatOvertake(t *testing.T) {
+	t.Parallel()
 	for name, getTimeout := range map[string]func(index int64) int64{
 		"equal timeouts":   func(int64) int64 { return hour },
 		"varied deadlines": func(index int64) int64 { return []int64{15 * second, 15 * second, 2 * minute}[index%3] },
@@ -182,6 +188,7 @@ func TestExplanationRepeatsTheDeferralsWindowUntilThatIsWrong(t *testing.T) {
 }
 
 func TestSmallTaskThatUsesGapsIsToldSoAtAnyTimeScale(t *testing.T) {
+	t.Parallel()
 	for _, unit := range []int64{second, 5 * minute} {
 		s := newTestShard(t, 1, 1)
 		s.submitMany("later", minShortBacklog, 30, unit, 3000*unit, func(spec *pb.Spec) { spec.EarliestStart = s.now + 2000*unit })

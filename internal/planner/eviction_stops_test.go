@@ -56,6 +56,10 @@ func TestEvictingTaskStartsBeforeItsVictimsCellAnswers(t *testing.T) {
 
 // The harness also fails on any transaction that the ledger refuses.
 func TestRandomCommandsEndEveryPendingStop(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	evictionCount := 0
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

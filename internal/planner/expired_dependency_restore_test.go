@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestoreReopensAnExpiredDependencyOnlyIfItWasRequeued(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(80) {
 		isChain, isReplaced := seed&1 == 0, seed&2 == 0
 		s := newTestShard(t, 3, 2)

@@ -180,6 +180,7 @@ func (m *restoreModel) finishRestore(hasNotices bool) {
 }
 
 func TestRepeatedRestoresKeepEveryChangeInAnyOrderOfInventories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(150) {
 		s := newTestShard(t, 3, 2)
 		s.submitMany("program", 4, 100, 2*minute, 10*hour, asProgram)

@@ -30,6 +30,7 @@ func (s *testShard) advanceOverruns(runTime, duration int64) {
 }
 
 func TestJobsThatLoseTheirOverrunsFinishInSequence(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		platformCount int
 		quota         *pb.Quota

@@ -32,6 +32,10 @@ func (s *testShard) checkTimelines() {
 
 // The harness also fails on any transaction that the ledger refuses.
 func TestRandomCommandsKeepFootprintsWithinCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	blockedCounts := map[string]int{}
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

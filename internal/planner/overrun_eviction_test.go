@@ -143,6 +143,7 @@ func TestResumedOverrunGetsItsSaveTimeBeforeABooking(t *testing.T) {
 }
 
 func TestOverrunSavesBeforeABookingAfterAnySuspension(t *testing.T) {
+	t.Parallel()
 	for name, suspend := range map[string]func(s *testShard, duration int64){
 		"quota": func(s *testShard, duration int64) {
 			s.submit("short", 800, duration, hour, onPlatform("p1"))

@@ -194,12 +194,17 @@ func describeIndexes(p *Planner) string {
 }
 
 func TestRandomCommandsKeepPromisesAndIndexes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRandomCommands(t, seed) })
 	}
 }
 
 func TestEqualCommandsGiveEqualRecords(t *testing.T) {
+	t.Parallel()
 	first, second := runRandomCommands(t, 1), runRandomCommands(t, 1)
 	for requestID, task := range first.tasks {
 		if !proto.Equal(task, second.tasks[requestID]) {

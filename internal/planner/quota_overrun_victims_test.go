@@ -18,6 +18,7 @@ func newShardWithOverrun(t *testing.T, runTime int64, options ...specOption) *te
 }
 
 func TestOverrunOfAnyPrioritySavesForABatchTaskAndResumes(t *testing.T) {
+	t.Parallel()
 	for name, priority := range map[string]specOption{"batch": asBatch, "standard": func(*pb.Spec) {}, "critical": asCritical} {
 		for _, runTime := range []int64{4 * second, 50 * minute} {
 			t.Run(name, func(t *testing.T) {

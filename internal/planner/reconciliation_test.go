@@ -264,6 +264,7 @@ func TestUploadReplacesAnArtifactWithoutCopies(t *testing.T) {
 }
 
 func TestRestoreReportListsEveryTaskOnce(t *testing.T) {
+	t.Parallel()
 	const taskCount = 1_200
 	s := newTestShard(t, len(restoredCells), 1)
 	ended := s.submit("ended", 100, minute, 10*hour, asProgram)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLaterCallsDisplaceNoRecentRecord(t *testing.T) {
+	t.Parallel()
 	s := newTestShard(t, 2, 2)
 	// All of these IDs are in one bucket.
 	tryDeletion := func(index uint64) *pb.Result {

@@ -58,6 +58,7 @@ func TestGracePeriodAfterTheDurationExcludesNoTask(t *testing.T) {
 
 // The harness fails on any transaction that the ledger refuses.
 func TestRandomCommandsKeepStopReservesWithinCapacity(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, s := rand.New(rand.NewPCG(seed, 2)), newTestShard(t, 2, 2)

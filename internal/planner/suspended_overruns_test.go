@@ -10,6 +10,7 @@ import (
 )
 
 func TestOverrunIsNotIdleForABatchTaskThatDoesNotStart(t *testing.T) {
+	t.Parallel()
 	s := newTestShard(t, 3, 1)
 	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
 	s.submit("job", 800, 2*second, 2*hour, mayOverrun, asBatch, withMemory(cellMemory), onPlatform("p0"))
@@ -29,6 +30,7 @@ func TestOverrunIsNotIdleForABatchTaskThatDoesNotStart(t *testing.T) {
 }
 
 func TestSuspendableOverrunKeepsItsQuotaFromADistantWindow(t *testing.T) {
+	t.Parallel()
 	for name, suspendJob := range map[string]func(*testShard){
 		"extension ends": func(*testShard) {},
 		"backlog":        func(s *testShard) { s.submit("other/queued", 1500, hour, hour+5*minute, onPlatform("p1")) },

@@ -124,6 +124,7 @@ func TestTenantThatBooksTheFutureYieldsItToOthers(t *testing.T) {
 }
 
 func TestSeveralFloodsLeaveSmallTenantsTheirPower(t *testing.T) {
+	t.Parallel()
 	for name, option := range map[string]specOption{"standard": func(*pb.Spec) {}, "critical": asCritical} {
 		t.Run(name, func(t *testing.T) {
 			const smallTenantCount = 36
