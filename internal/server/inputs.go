@@ -38,7 +38,7 @@ func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Ent
 	for _, entry := range submissions {
 		entry.Err = applyPins(entry.Command, pins)
 		if isMissingInput(entry.Err) {
-			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
+			entry.Err = s.requireExistingTask(ctx, entry.Command, newInputError(entry.Err))
 		}
 	}
 	s.setUnpackedBytes(ctx, submissions, pins)
@@ -120,23 +120,14 @@ func isMissingInput(err error) bool {
 	return status.Code(err) == codes.NotFound || status.Code(err) == codes.FailedPrecondition
 }
 
-// copyInputSizes lets a retry match its task after the artifacts are gone. It
-// returns missingErr if the request is new.
-func (s *dataRelay) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitCommand, missingErr error) error {
+// requireExistingTask lets a retry reach its task after the artifacts are gone. It returns missingErr if the request is new.
+func (s *dataRelay) requireExistingTask(ctx context.Context, submit *ledgerpb.SubmitCommand, missingErr error) error {
 	key := &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}
-	result, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	_, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if status.Code(err) == codes.NotFound {
 		return missingErr
 	}
-	if err != nil {
-		return err
-	}
-	for index, stored := range result.Tasks[0].Spec.Inputs {
-		if index < len(submit.Spec.Inputs) && stored.Task == "" {
-			submit.Spec.Inputs[index].SizeBytes, submit.Spec.Inputs[index].Form = stored.SizeBytes, stored.Form
-		}
-	}
-	return nil
+	return err
 }
 
 // measureInputs is pinInputs for a dry run.
