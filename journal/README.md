@@ -264,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A late measurement of inputs dropped earlier logs | [bug-late-measurement-drops-logs](bug-late-measurement-drops-logs.md) |
 | A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |
 | A shard without a share admits a task of 1 mW | [bug-least-share-admits-a-milliwatt](bug-least-share-admits-a-milliwatt.md) |
+| The padding of profiles exceeded the energy quota | [bug-padding-exceeds-energy-quota](bug-padding-exceeds-energy-quota.md) |
 | A quota deadlocked for want of 1 mW | [bug-least-share-deadlocks-quota](bug-least-share-deadlocks-quota.md) |
 | A drain refuses a cell on which the job could start | [bug-move-needs-more-unpacked-storage](bug-move-needs-more-unpacked-storage.md) |
 | An outage lost a quota share that was between two shards | [bug-outage-loses-quota-share](bug-outage-loses-quota-share.md) |

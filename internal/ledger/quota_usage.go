@@ -6,14 +6,19 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
+
+// UnchargedPadding is how many milliseconds at full power a reservation may have beyond its task's work, outside the
+// energy quota. It covers the fixed padding of a start, so that a task whose work equals the quota stays within it.
+const UnchargedPadding = 200
 
 // HoldsQuota reports whether task, which may be nil, has a reservation on its cell or on the target of its move.
 func HoldsQuota(task *ledgerpb.Task) bool {
 	return len(task.GetReservation()) > 0 || len(task.GetMove().GetReservation()) > 0
 }
 
-// GetQuotaDemand returns the power and the work that task counts against its tenant's quota while HoldsQuota.
+// GetQuotaDemand returns the power and the work that task needs of its tenant's quota. Its padding takes only what is free besides.
 func GetQuotaDemand(task *ledgerpb.Task) QuotaAmount {
 	work := ComputeTotalWork(task)
 	if task.Spec.MayOverrun {
@@ -28,6 +33,10 @@ func GetReservedQuota(task *ledgerpb.Task) QuotaAmount {
 		return QuotaAmount{}
 	}
 	amount := GetQuotaDemand(task)
+	if !IsOverrunning(task) {
+		reservedWork := SumWork(task.Reservation, task.WorkTime, timeline.Forever) - task.Spec.Power*UnchargedPadding
+		amount[QuotaWork] = max(amount[QuotaWork], reservedWork/1000)
+	}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		amount[QuotaCriticalPower] = task.Spec.Power
 	}

@@ -90,12 +90,8 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.
 	if !hasQuota {
 		return nil, false
 	}
-	isExtended := task.ExtraWork > p.state.Task(task.Id).ExtraWork
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
-	if owner.quota.Total[ledger.QuotaWork] != ledger.UnlimitedQuota && isExtended {
-		demand.Work = min(demand.Work, computeContinuationWork(now, task)+task.Spec.Power*(lifecycle.ProfilePadding+p.margins.GetExtraPadding(task.Spec)))
-	}
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	if !found && level == preemption.LevelNone {
 		return nil, false

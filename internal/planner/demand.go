@@ -45,7 +45,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	if task.StartedAt != 0 {
 		margin = min(p.margins.ComputeFinishMargin(task), max(0, slack-padding)/2)
 	}
-	padding += min(p.margins.GetExtraPadding(spec), max(0, slack-margin-padding)/2)
+	padding += min(p.limitPadding(task, p.margins.GetExtraPadding(spec)), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-lifecycle.RejectionMargin), End: spec.Deadline - margin,
@@ -80,6 +80,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 		// The last extension was too short, so its round trip exceeds the usual padding.
 		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)
 	}
+	padding = lifecycle.ProfilePadding + p.limitPadding(task, padding-lifecycle.ProfilePadding)
 	demand := timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
 		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,

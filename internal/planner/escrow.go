@@ -38,6 +38,19 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	return cause, isExceeded
 }
 
+// limitPadding returns as many of the milliseconds of padding, for a new profile of task, as its tenant's free energy quota covers.
+func (p *Planner) limitPadding(task *ledgerpb.Task, padding int64) int64 {
+	if padding <= 0 {
+		return padding
+	}
+	account := &p.getTenant(task.Tenant).quota
+	if account.Total[ledger.QuotaWork] == ledger.UnlimitedQuota || ledger.IsOverrunning(task) {
+		return padding
+	}
+	free := account.GetFree(task.Spec.Priority).Plus(ledger.GetReservedQuota(p.state.Task(task.Id))).ExcessOver(ledger.GetQuotaDemand(task))
+	return min(padding, ledger.ToMicrojoules(free[ledger.QuotaWork])/task.Spec.Power)
+}
+
 // checkLiveTasks returns the refusal of one more live task of owner, or nil.
 func (p *Planner) checkLiveTasks(owner *tenant) *ledgerpb.Result {
 	freeCount := owner.quota.GetFree(umbrav1.Priority_PRIORITY_CRITICAL)[ledger.QuotaTasks]

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -18,6 +19,31 @@ func TestShortestExtensionStaysWithinTheEnergyQuota(t *testing.T) {
 		expectEqual(t, "excess work", max(0, held.ReservedWork-quotaWork), 0)
 	}
 	s.expectFirstInstanceRunning("endless")
+}
+
+func TestPaddingAfterLateStartsTakesOnlyTheFreeEnergyQuota(t *testing.T) {
+	const jobCount, jobWork = 3, 1000 * watt * second
+	for _, quotaWork := range []int64{jobWork, 7 * jobWork} {
+		s := newTestShard(t, jobCount, 1)
+		s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
+		late := &pb.Task{Status: pb.Status_STATUS_STARTED, Spec: s.newSpec(1000, second, hour, withLongMaxDuration), WorkDone: jobWork}
+		for range 1000 {
+			s.planner.margins.ObserveExit(s.now, late, &pb.ExitReport{ExitedAt: s.now})
+		}
+		expectEqual(t, "padding exceeds a second", s.planner.margins.GetExtraPadding(late.Spec) > second, true)
+		s.submitMany("job", jobCount, 1000, second, hour, withLongMaxDuration)
+		for range 100 {
+			var chargedWork int64
+			for _, task := range s.planner.state.Tasks() {
+				chargedWork += max(0, ledger.SumWork(task.Reservation, s.now, Never)-task.Spec.Power*ledger.UnchargedPadding)
+			}
+			if held := s.getHeldQuota().ReservedWork; chargedWork > held || held > quotaWork {
+				t.Fatalf("the reservations have work=%d and hold %d, expected at most the quota of %d", chargedWork, held, quotaWork)
+			}
+			s.advanceEndless("job0", 100)
+		}
+		s.expectFirstInstanceRunning("job0")
+	}
 }
 
 func TestExtensionWaitsForTheEnergyQuota(t *testing.T) {

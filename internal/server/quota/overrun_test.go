@@ -106,3 +106,21 @@ func TestOverrunKeepsItsQuotaFromADistantWindowOfAnotherShard(t *testing.T) {
 	}
 	require.NoError(t, violation)
 }
+
+func TestSuspendedOverrunGetsOnlyUnusedQuota(t *testing.T) {
+	c := newTestCluster(t, 2, 1000)
+	c.submitTask(0, "job", 850, standard, forbidSuspension, allowOverrun, func(spec *ledgerpb.Spec) { spec.ForbidSuspension = false })
+	c.advanceTime(10 * second)
+	c.submitTask(1, "first", 400, batch)
+	c.advanceTime(5 * second)
+	c.expectTask(0, "job", "waiting 1")
+	c.expectTask(1, "first", "running 1")
+
+	c.cancelTask(1, "first")
+	c.submitTask(1, "second", 400, batch)
+	c.expectTask(1, "second", "running 1")
+	c.cancelTask(1, "second")
+	c.advanceTime(2 * second)
+
+	c.expectTask(0, "job", "running 1")
+}
