@@ -82,6 +82,7 @@ func (c *Core) hasCapacity(class commandClass) bool {
 }
 
 func (c *Core) runQueues() error {
+	c.reportLeaderLag()
 	c.runPublications()
 	for class := range classCount {
 		if class == classReport {

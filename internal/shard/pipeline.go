@@ -44,6 +44,7 @@ type pipeline struct {
 
 type stage struct {
 	sequence uint64
+	closedAt int64
 	// readID is 0 in a stage with changes.
 	readID uint64
 	// effects run with nil on release, or with ErrNotLeader if the stage is discarded.
@@ -100,16 +101,16 @@ func (c *Core) collectChanges() {
 
 // closeStage closes the open stage, and hands the changes that are due to the proposer.
 func (c *Core) closeStage() (err error) {
-	p := &c.pipeline
+	p, now := &c.pipeline, c.getTime()
 	c.captureSchedules()
 	c.releaseWindowWithStage()
 	if p.openCount > 0 {
-		p.stages.push(stage{sequence: c.state.Sequence(), effects: p.openEffects})
+		p.stages.push(stage{sequence: c.state.Sequence(), closedAt: now, effects: p.openEffects})
 	} else if len(p.openEffects) > 0 {
-		p.stages.push(stage{sequence: c.state.Sequence(), readID: c.log.RequestRead(), effects: p.openEffects})
+		p.stages.push(stage{sequence: c.state.Sequence(), closedAt: now, readID: c.log.RequestRead(), effects: p.openEffects})
 	}
 	p.openCount, p.openEffects = 0, nil
-	if now := c.getTime(); p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
+	if p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
 		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.heldCount:])
 		c.encodingWorker.addJob(p.heldCount, p.proposer.proposeQueued)
 		c.encodingWorker.flushJobs(c.runInBackground)
