@@ -108,6 +108,10 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		finished:             make(chan *attempt),
 		silenceTimeout:       selectSilenceTimeout(method, request, c.pool.computeSilenceTimeout()),
 	}
+	isPublication := method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName
+	if isPublication {
+		call.silenceTimeout += 2 * time.Duration(c.pool.publicationLatency.Load())
+	}
 	call.timer = time.NewTimer(call.silenceTimeout)
 	defer call.timer.Stop()
 	answer, err := call.awaitAnswer(ctx)
@@ -117,6 +121,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	}
 	if err == nil {
 		c.pool.recordLatency(call.startedAt)
+	}
+	if err == nil && isPublication {
+		c.pool.recordPublicationLatency(call.startedAt)
 	}
 	if err == nil && call.shard != noShard {
 		c.pool.lastShardAnswerAt.Store(c.pool.readClock())
@@ -292,7 +299,7 @@ func selectSilenceTimeout(method string, request any, quickTimeout time.Duration
 	case strings.HasPrefix(method, "/umbra.v1.TaskService/") || strings.HasPrefix(method, "/umbra.v1.FleetService/"):
 		return quickTimeout + uploadTime
 	case method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName:
-		// A cut must commit within seconds, so a publisher gets no extra time.
+		// A cut must commit within seconds, so a publisher gets no extra time for its size.
 		return quickTimeout
 	default:
 		return administrationSilenceTimeout + uploadTime

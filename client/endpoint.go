@@ -25,6 +25,8 @@ const (
 	ForwardedTrailer = "umbra-forwarded"
 	// quarantinePeriod is the time for which a failed endpoint is a last choice.
 	quarantinePeriod = 5 * time.Second
+	// maxPublicationLatency leaves a publication that a silent server holds time to commit through another.
+	maxPublicationLatency = time.Second
 	// trialInterval spaces the attempts that find out whether an outage has ended.
 	trialInterval = 50 * time.Millisecond
 	// With creditsPerAnswer above 1, a backlog of calls drains at a rate that grows exponentially.
@@ -58,6 +60,8 @@ type endpointPool struct {
 	// latency is a moving average over the answered calls, in nanoseconds.
 	latency       atomic.Int64
 	resendCredits chan struct{}
+	// publicationLatency follows the fastest recent publications, and so the round trip of a publisher's ground link.
+	publicationLatency atomic.Int64
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 	// stopRefresh ends the refresh of the revocation lists.
@@ -128,6 +132,12 @@ func (p *endpointPool) readClock() int64 { return int64(time.Since(p.epoch)) }
 func (p *endpointPool) recordLatency(startTime int64) {
 	latency, sample := p.latency.Load(), min(p.readClock()-startTime, int64(maxSilenceTimeout))
 	p.latency.Store(latency + (sample-latency)/8)
+}
+
+// recordPublicationLatency is recordLatency for publicationLatency.
+func (p *endpointPool) recordPublicationLatency(startTime int64) {
+	latency, sample := p.publicationLatency.Load(), min(p.readClock()-startTime, int64(maxPublicationLatency))
+	p.publicationLatency.Store(min(sample, latency+(sample-latency)/4))
 }
 
 func (p *endpointPool) computeSilenceTimeout() time.Duration {

@@ -10,13 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/roundtrip"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // Times are in milliseconds, and rates in bytes a second.
 const (
-	// Servers within localRoundTrip are on the cell's own network, where delay comes from busy processors and not from a queue.
-	localRoundTrip = 20
 	// maxQueueDelay is how long bulk data may make control traffic wait, besides an eighth of the round trip for jitter.
 	maxQueueDelay = 100
 	// The round trip of the idle link is the shortest in the present and the previous baselineWindow.
@@ -64,7 +63,7 @@ func (p *bulkPacer) addSample(now, roundTrip int64) {
 	baseline, rate := min(p.minima[0], p.minima[1]), p.rate.Load()
 	p.baseline.Store(baseline)
 	switch {
-	case baseline < localRoundTrip:
+	case baseline < roundtrip.MinRemote:
 		rate = 0
 	case rate == 0:
 		rate, p.hasBeenCongested = initialBulkRate, false

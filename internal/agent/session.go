@@ -205,6 +205,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	sender.Go(func() { s.sendRequests(ctx, stream, state) })
 	var joiner agentpb.UpdateJoiner
 	var specs agentpb.SpecCache
+	var deltas agentpb.DeltaCodec
 	for {
 		response := &agentpb.SessionResponse{}
 		firstByteAt = 0
@@ -228,7 +229,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 				extension = s.reconnector.drawTimeoutExtension()
 			}
 			for _, update := range response.Updates {
-				if err := specs.Restore(update); err != nil {
+				if err := cmp.Or(deltas.Decode(update), specs.Restore(update)); err != nil {
 					return "", err
 				}
 			}

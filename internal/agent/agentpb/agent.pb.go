@@ -517,7 +517,11 @@ type ScheduleUpdate struct {
 	Notices []*ledgerpb.TaskNotice `protobuf:"bytes,20,rep,name=notices,proto3" json:"notices,omitempty"`
 	// In a full update, bit i (of byte i/8, from the lowest) means that the record
 	// of HeldRecords.digests[i] belongs to the schedule. The update omits it.
-	Unchanged     []byte `protobuf:"bytes,280,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged []byte `protobuf:"bytes,280,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// These replace record, tasks and objects, unless the agent is on the servers' network.
+	RecordDelta   *RecordDelta   `protobuf:"bytes,281,opt,name=record_delta,json=recordDelta,proto3" json:"record_delta,omitempty"`
+	TaskDeltas    []*RecordDelta `protobuf:"bytes,282,rep,name=task_deltas,json=taskDeltas,proto3" json:"task_deltas,omitempty"`
+	ObjectDeltas  []*RecordDelta `protobuf:"bytes,283,rep,name=object_deltas,json=objectDeltas,proto3" json:"object_deltas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +640,82 @@ func (x *ScheduleUpdate) GetUnchanged() []byte {
 	return nil
 }
 
+func (x *ScheduleUpdate) GetRecordDelta() *RecordDelta {
+	if x != nil {
+		return x.RecordDelta
+	}
+	return nil
+}
+
+func (x *ScheduleUpdate) GetTaskDeltas() []*RecordDelta {
+	if x != nil {
+		return x.TaskDeltas
+	}
+	return nil
+}
+
+func (x *ScheduleUpdate) GetObjectDeltas() []*RecordDelta {
+	if x != nil {
+		return x.ObjectDeltas
+	}
+	return nil
+}
+
+type RecordDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of a task or an object.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The record's encoding, as an S2 block whose dictionary is that of its previous delta on this
+	// stream. It is not compressed without such a dictionary, as after a removal or a full update.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordDelta) Reset() {
+	*x = RecordDelta{}
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordDelta) ProtoMessage() {}
+
+func (x *RecordDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordDelta.ProtoReflect.Descriptor instead.
+func (*RecordDelta) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordDelta) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordDelta) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type ScheduleFlags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A move from a cell of this cell's platform is in progress, so periodic
@@ -649,7 +729,7 @@ type ScheduleFlags struct {
 
 func (x *ScheduleFlags) Reset() {
 	*x = ScheduleFlags{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +741,7 @@ func (x *ScheduleFlags) String() string {
 func (*ScheduleFlags) ProtoMessage() {}
 
 func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +754,7 @@ func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleFlags.ProtoReflect.Descriptor instead.
 func (*ScheduleFlags) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScheduleFlags) GetPlatformEvacuating() bool {
@@ -702,7 +782,7 @@ type CellAddress struct {
 
 func (x *CellAddress) Reset() {
 	*x = CellAddress{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +794,7 @@ func (x *CellAddress) String() string {
 func (*CellAddress) ProtoMessage() {}
 
 func (x *CellAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +807,7 @@ func (x *CellAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
 func (*CellAddress) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellAddress) GetCell() string {
@@ -756,7 +836,7 @@ type ReportResult struct {
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +848,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +861,7 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportResult) GetCell() string {
@@ -819,7 +899,7 @@ type RegistrationRefusal struct {
 
 func (x *RegistrationRefusal) Reset() {
 	*x = RegistrationRefusal{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +911,7 @@ func (x *RegistrationRefusal) String() string {
 func (*RegistrationRefusal) ProtoMessage() {}
 
 func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +924,7 @@ func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRefusal.ProtoReflect.Descriptor instead.
 func (*RegistrationRefusal) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegistrationRefusal) GetCell() string {
@@ -885,7 +965,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +977,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +990,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Redirect) GetAddress() string {
@@ -931,7 +1011,7 @@ type ResolveCellRequest struct {
 
 func (x *ResolveCellRequest) Reset() {
 	*x = ResolveCellRequest{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1023,7 @@ func (x *ResolveCellRequest) String() string {
 func (*ResolveCellRequest) ProtoMessage() {}
 
 func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1036,7 @@ func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCellRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveCellRequest) GetCell() string {
@@ -982,7 +1062,7 @@ type ResolveCellResponse struct {
 
 func (x *ResolveCellResponse) Reset() {
 	*x = ResolveCellResponse{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1074,7 @@ func (x *ResolveCellResponse) String() string {
 func (*ResolveCellResponse) ProtoMessage() {}
 
 func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1087,7 @@ func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellResponse.ProtoReflect.Descriptor instead.
 func (*ResolveCellResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveCellResponse) GetAddress() string {
@@ -1067,7 +1147,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"is_relayed\x18F \x01(\bR\tisRelayed\x12\x1e\n" +
 	"\n" +
 	"round_trip\x18\x98\x02 \x01(\rR\troundTrip\x127\n" +
-	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xd1\x03\n" +
+	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\x8b\x05\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1081,7 +1161,14 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\apartial\x18\n" +
 	" \x01(\bR\apartial\x122\n" +
 	"\anotices\x18\x14 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\x12\x1d\n" +
-	"\tunchanged\x18\x98\x02 \x01(\fR\tunchanged\"~\n" +
+	"\tunchanged\x18\x98\x02 \x01(\fR\tunchanged\x12<\n" +
+	"\frecord_delta\x18\x99\x02 \x01(\v2\x18.umbra.agent.RecordDeltaR\vrecordDelta\x12:\n" +
+	"\vtask_deltas\x18\x9a\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\n" +
+	"taskDeltas\x12>\n" +
+	"\robject_deltas\x18\x9b\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\fobjectDeltas\"1\n" +
+	"\vRecordDelta\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"~\n" +
 	"\rScheduleFlags\x12/\n" +
 	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\x12<\n" +
 	"\fsilent_cells\x18\x98\x02 \x03(\v2\x18.umbra.agent.CellAddressR\vsilentCells\";\n" +
@@ -1121,7 +1208,7 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
@@ -1130,53 +1217,57 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*NumberedReport)(nil),          // 4: umbra.agent.NumberedReport
 	(*SessionResponse)(nil),         // 5: umbra.agent.SessionResponse
 	(*ScheduleUpdate)(nil),          // 6: umbra.agent.ScheduleUpdate
-	(*ScheduleFlags)(nil),           // 7: umbra.agent.ScheduleFlags
-	(*CellAddress)(nil),             // 8: umbra.agent.CellAddress
-	(*ReportResult)(nil),            // 9: umbra.agent.ReportResult
-	(*RegistrationRefusal)(nil),     // 10: umbra.agent.RegistrationRefusal
-	(*Redirect)(nil),                // 11: umbra.agent.Redirect
-	(*ResolveCellRequest)(nil),      // 12: umbra.agent.ResolveCellRequest
-	(*ResolveCellResponse)(nil),     // 13: umbra.agent.ResolveCellResponse
-	nil,                             // 14: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	nil,                             // 15: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	(*ledgerpb.Registration)(nil),   // 16: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 17: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 18: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 19: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 20: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 21: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 22: umbra.ledger.Refusal
+	(*RecordDelta)(nil),             // 7: umbra.agent.RecordDelta
+	(*ScheduleFlags)(nil),           // 8: umbra.agent.ScheduleFlags
+	(*CellAddress)(nil),             // 9: umbra.agent.CellAddress
+	(*ReportResult)(nil),            // 10: umbra.agent.ReportResult
+	(*RegistrationRefusal)(nil),     // 11: umbra.agent.RegistrationRefusal
+	(*Redirect)(nil),                // 12: umbra.agent.Redirect
+	(*ResolveCellRequest)(nil),      // 13: umbra.agent.ResolveCellRequest
+	(*ResolveCellResponse)(nil),     // 14: umbra.agent.ResolveCellResponse
+	nil,                             // 15: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	nil,                             // 16: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	(*ledgerpb.Registration)(nil),   // 17: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 18: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 19: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 20: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 21: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 22: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 23: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
-	14, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	15, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	16, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	15, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	16, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	17, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
 	4,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
 	3,  // 4: umbra.agent.SessionRequest.held_records:type_name -> umbra.agent.HeldRecords
-	17, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	18, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
 	6,  // 6: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	9,  // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	11, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	10, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	8,  // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
-	18, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	19, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	20, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	7,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	21, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	8,  // 16: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
-	22, // 17: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 18: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 19: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	12, // 20: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 21: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	5,  // 22: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	13, // 23: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	12, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	11, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	9,  // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
+	19, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	20, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	21, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	8,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	22, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	7,  // 16: umbra.agent.ScheduleUpdate.record_delta:type_name -> umbra.agent.RecordDelta
+	7,  // 17: umbra.agent.ScheduleUpdate.task_deltas:type_name -> umbra.agent.RecordDelta
+	7,  // 18: umbra.agent.ScheduleUpdate.object_deltas:type_name -> umbra.agent.RecordDelta
+	9,  // 19: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
+	23, // 20: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 21: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 22: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	13, // 23: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 24: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	5,  // 25: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	14, // 26: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -1190,7 +1281,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

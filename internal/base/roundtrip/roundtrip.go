@@ -6,6 +6,8 @@ const (
 	timeoutFactor = 4
 	// MaxAllowance bounds the result of GetAllowance.
 	MaxAllowance = 20_000
+	// A round trip below MinRemote is that of a local network, where delay comes from busy processors and not from a link.
+	MinRemote = 20
 	// Round trips up to fastRoundTrip cause no pacing.
 	fastRoundTrip   = 100
 	maxPacingExcess = 2_000
