@@ -106,7 +106,7 @@ type agent struct {
 	timers         timerQueue
 	connectionPool *checkpoint.ConnectionPool
 	writeBacklog   writeBacklog
-	// allowedMillicores sums the allowances of the cells, and imageSlot is the semaphore of acquirePower.
+	// allowedMillicores sums the allowances of the cells, and imageSlot is the semaphore of beginImageSave.
 	allowedMillicores atomic.Int64
 	imageSlot         chan struct{}
 	bulkPacer         bulkPacer

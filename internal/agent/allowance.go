@@ -108,14 +108,9 @@ func (c *cell) acquirePower(ctx context.Context, operation *core.Operation) (rel
 	if !isSave || operation.Purpose == core.PurposeResult || operation.Task.GetSpec().GetExec() == nil {
 		return func() {}
 	}
-	// A paused engine takes a twentieth of a core, so a few that wait for their saves would use up a small allowance.
-	hasImageSlot := false
-	if isCapture && ledger.HasProcessLayout(operation.Task.Spec) && c.agent.allowedMillicores.Load() < 1000 {
-		select {
-		case c.agent.imageSlot <- struct{}{}:
-			hasImageSlot = true
-		case <-ctx.Done():
-		}
+	endImageSave := func() {}
+	if isCapture && ledger.HasProcessLayout(operation.Task.Spec) {
+		endImageSave = c.beginImageSave(ctx, operation.ID)
 	}
 	var grant *programGrant
 	c.applyInput(func(int64) {
@@ -124,7 +119,25 @@ func (c *cell) acquirePower(ctx context.Context, operation *core.Operation) (rel
 	})
 	return func() {
 		c.applyInput(func(int64) { grant.saveCount-- })
-		if hasImageSlot {
+		endImageSave()
+	}
+}
+
+// beginImageSave waits until the task's engine may save an image.
+func (c *cell) beginImageSave(ctx context.Context, taskID uint64) (endSave func()) {
+	// A paused engine takes a twentieth of a core, so a few that wait for their saves would use up a small allowance.
+	hasSlot := false
+	if c.agent.allowedMillicores.Load() < 1000 {
+		select {
+		case c.agent.imageSlot <- struct{}{}:
+			hasSlot = true
+		case <-ctx.Done():
+		}
+	}
+	c.agent.sensor.setSaving(c, taskID, true)
+	return func() {
+		c.agent.sensor.setSaving(c, taskID, false)
+		if hasSlot {
 			<-c.agent.imageSlot
 		}
 	}

@@ -87,3 +87,22 @@ func TestOverheadHasHeatForEveryByteThatAFullCellAccepts(t *testing.T) {
 		t.Errorf("receiveHeat = %d, expected 1 to %d", receiveHeat, overheadHeat-overheadPower)
 	}
 }
+
+func TestSaveOfASuspendedProgramIsNotMeteredTwice(t *testing.T) {
+	c := &cell{agent: &agent{imageSlot: make(chan struct{}, 1)}}
+	c.agent.sensor = newSensor(c.agent)
+	c.grantPower(&workspace{instance: &limitedProgram{}, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{}}}}, 0)
+	meter := c.agent.sensor.programs[c][0]
+
+	endSave := c.beginImageSave(t.Context(), 0)
+	meter.addUsage(driver.Usage{Age: cpuWindow})
+	meter.addUsage(driver.Usage{Age: 2 * cpuWindow, CPUTime: cpuWindow})
+	duringSave := meter.millicores
+	endSave()
+	meter.addUsage(driver.Usage{Age: 3 * cpuWindow, CPUTime: 2 * cpuWindow})
+	meter.addUsage(driver.Usage{Age: 4 * cpuWindow, CPUTime: 2*cpuWindow + cpuWindow/10})
+
+	if duringSave != 0 || meter.millicores != 100 {
+		t.Errorf("millicores = %d during the save and %d after it, expected 0 and 100", duringSave, meter.millicores)
+	}
+}

@@ -24,12 +24,14 @@ type programMeter struct {
 	windowStart driver.Usage
 	isStarted   bool
 	millicores  int64
+	// isSaving is set while the engine may save an image. That CPU time counts as the agent's.
+	isSaving bool
 }
 
 func (m *programMeter) addUsage(usage driver.Usage) {
 	elapsed := usage.Age - m.windowStart.Age
 	if !m.isStarted {
-		m.windowStart, m.isStarted = usage, elapsed > 0 && !usage.PrecedesGrant
+		m.windowStart, m.isStarted = usage, elapsed > 0 && !usage.PrecedesGrant && !m.isSaving
 	} else if elapsed >= cpuWindow {
 		m.windowStart, m.millicores = usage, int64(1000*(usage.CPUTime-m.windowStart.CPUTime).Seconds()/elapsed.Seconds())
 	}
@@ -59,6 +61,16 @@ func (c *cell) grantPower(w *workspace, share float64) {
 	s.programs[c][w.taskID] = &programMeter{instance: instance, grantedMilliwatts: grantedMilliwatts, windowStart: usage}
 	if grantedMilliwatts == 0 && s.sumSuspendedPower(c) > suspendedMilliwatts {
 		instance.Halt()
+	}
+}
+
+// setSaving sets programMeter.isSaving if the task's program is suspended, and so has no grant for its save.
+func (s *sensor) setSaving(c *cell, taskID uint64, isSaving bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if meter := s.programs[c][taskID]; meter != nil && meter.grantedMilliwatts == 0 {
+		meter.isSaving, meter.isStarted = isSaving, false
+		meter.windowStart, _ = meter.instance.GetUsage()
 	}
 }
 
