@@ -41,3 +41,8 @@ Storing the intervals in the ledger would have needed a transaction for each lat
 
 Files alone would measure nothing for a job that writes its state only on its stop signal, so its memory counts too, and so does its last checkpoint.
 A report has a margin of a quarter, and is repeated only when the state outgrows it or halves.
+
+## Suspended programs
+
+An independent test metered full cells up to 314 mW above their heat limit. Under a cgroup, a suspended program keeps a thousandth of a core, which no budget held.
+Up to 0.5 W of the overhead now pays for that, and further programs are halted. The save of a suspended program also counted twice, as the agent's time and as its own.

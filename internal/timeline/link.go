@@ -54,38 +54,15 @@ func (l *Link) PlanTransfer(byteCount, earliestStart int64) Transfer {
 	return transfer
 }
 
-// PlanTransferBefore returns the latest transfer of byteCount that ends by latestEnd.
-// If that would begin before earliestStart, it returns PlanTransfer(byteCount, earliestStart), which ends after latestEnd.
-func (l *Link) PlanTransferBefore(byteCount, earliestStart, latestEnd int64) Transfer {
-	if byteCount <= 0 {
-		return l.PlanTransfer(0, max(earliestStart, latestEnd))
-	}
-	var transfer Transfer
-	remainingBytes := byteCount
-	for index := l.findRate(latestEnd); index >= 0 && l.getRateEnd(index) > earliestStart; index-- {
-		rate, start, end := l.rates[index].BytesPerSecond, max(earliestStart, l.rates[index].Start), min(latestEnd, l.getRateEnd(index))
-		if rate == 0 || start >= end {
-			continue
-		}
-		transfer.End = max(transfer.End, end)
-		if wireTime := computeWireTime(remainingBytes, rate); wireTime <= end-start {
-			transfer.Start = end - wireTime
-			return transfer
-		}
-		remainingBytes -= MulDiv(rate, end-start, 1000)
-	}
-	return l.PlanTransfer(byteCount, earliestStart)
-}
-
 // ReserveTransfer reserves and returns PlanTransfer(byteCount, earliestStart).
 func (l *Link) ReserveTransfer(byteCount, earliestStart int64) Transfer {
 	transfer := l.PlanTransfer(byteCount, earliestStart)
-	l.Reserve(transfer)
+	l.reserveInterval(transfer)
 	return transfer
 }
 
-// Reserve takes the link for a planned transfer. One that never ends reserves nothing.
-func (l *Link) Reserve(transfer Transfer) {
+// reserveInterval takes the link for a planned transfer. One that never ends reserves nothing.
+func (l *Link) reserveInterval(transfer Transfer) {
 	if transfer.Start >= transfer.End || transfer.End == Forever {
 		return
 	}

@@ -8,10 +8,9 @@ import (
 // naiveLink holds the unreserved bytes of each millisecond.
 type naiveLink [200]int64
 
-// planTransfer scans from time in direction, which is 1 or -1, and not below earliestStart.
-func (n *naiveLink) planTransfer(byteCount, earliestStart, time, direction int64) (Transfer, bool) {
+func (n *naiveLink) planTransfer(byteCount, earliestStart int64) (Transfer, bool) {
 	transfer := Transfer{Start: Forever}
-	for ; time >= earliestStart && time < int64(len(n)) && byteCount > 0; time += direction {
+	for time := earliestStart; time < int64(len(n)) && byteCount > 0; time++ {
 		if n[time] > 0 {
 			transfer, byteCount = Transfer{min(transfer.Start, time), max(transfer.End, time+1)}, byteCount-n[time]
 		}
@@ -32,23 +31,14 @@ func TestLinkAgreesWithNaiveLink(t *testing.T) {
 		}
 		link := NewLink(append(rates, LinkRate{Start: int64(len(naive))})...)
 		for range 20 {
-			byteCount, earliestStart, latestEnd := 1+random.Int64N(40), random.Int64N(200), random.Int64N(200)
-			expected, isFound := naive.planTransfer(byteCount, earliestStart, earliestStart, 1)
+			byteCount, earliestStart := 1+random.Int64N(40), random.Int64N(200)
+			expected, isFound := naive.planTransfer(byteCount, earliestStart)
 			if !isFound {
 				expected.End = Forever
 			}
-			var actual Transfer
-			if random.IntN(2) == 0 {
-				actual = link.ReserveTransfer(byteCount, earliestStart)
-			} else {
-				if latest, isInTime := naive.planTransfer(byteCount, earliestStart, latestEnd-1, -1); isInTime {
-					expected = latest
-				}
-				actual = link.PlanTransferBefore(byteCount, earliestStart, latestEnd)
-				link.Reserve(actual)
-			}
+			actual := link.ReserveTransfer(byteCount, earliestStart)
 			if actual != expected {
-				t.Fatalf("seed=%d byteCount=%d earliestStart=%d latestEnd=%d: transfer = %v, expected %v", seed, byteCount, earliestStart, latestEnd, actual, expected)
+				t.Fatalf("seed=%d byteCount=%d earliestStart=%d: transfer = %v, expected %v", seed, byteCount, earliestStart, actual, expected)
 			}
 			if isFound {
 				clear(naive[expected.Start:expected.End])
