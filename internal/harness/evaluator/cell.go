@@ -113,9 +113,13 @@ func (c *cell) getLoad() timeline.Load { return timeline.Load{Power: c.draw.Powe
 func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
 	r, bootID := c.run, c.bootID
 	r.events.Push(r.delays.drawReportTime(r.now, len(report.GetExit().GetReceipts()) > 0), func() {
-		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}})
-		if c.bootID == bootID && (report.GetExit() != nil || report.GetCheckpoint() != nil) {
+		refusal := r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}}).Refusal
+		switch {
+		case c.bootID != bootID || report.GetExit() == nil && report.GetCheckpoint() == nil && report.GetJobEnd() == nil:
+		case refusal == ledgerpb.Refusal_REFUSAL_NONE:
 			c.deliver(func() { c.core.ApplyResult(r.now, number) })
+		default:
+			c.deliver(func() { c.core.ApplyRefusal(r.now, number, refusal) })
 		}
 	})
 }

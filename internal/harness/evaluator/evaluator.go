@@ -188,8 +188,9 @@ func (r *run) advanceTo(end int64) error {
 	}
 }
 
-func (r *run) execute(command *ledgerpb.Command) {
-	r.callPlanner(func() { r.planner.Execute(r.now, command) })
+func (r *run) execute(command *ledgerpb.Command) (result *ledgerpb.Result) {
+	r.callPlanner(func() { result = r.planner.Execute(r.now, command) })
+	return result
 }
 
 // callPlanner times call, and delivers the changes that it commits.
