@@ -149,6 +149,26 @@ func TestAwaitedResultEndsInRejection(t *testing.T) {
 	}
 }
 
+func TestAwaitedResultOutlastsContactThatIsTooShortToCommitIt(t *testing.T) {
+	for name, interrupt := range map[string]func(*dataPlane){
+		"next gap":          func(d *dataPlane) { d.silencePlatform("p0") },
+		"reset of its cell": func(d *dataPlane) { d.silent["p0-c0"] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, fenced := fenceProgramInGap(t, 10*second)
+			d.advance(liveness.ResetTimeout)
+			clear(d.silent)
+			d.register("p0-c0", 1, 1, fenced)
+			d.advance(10 * second)
+
+			interrupt(d)
+
+			d.advance(2 * minute)
+			d.expectCollecting(fenced.TaskId)
+		})
+	}
+}
+
 func TestReportedResultOutlastsResetOfItsCell(t *testing.T) {
 	d := newDataPlane(t, 2, 2)
 	id := d.submitStoppableProgram(10*second, false)

@@ -27,7 +27,11 @@ const (
 // CollectResult gives a waiting task a collecting instance on the named cell, if it can take the result that instance has left there.
 func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.Instance) {
 	old := m.state.Task(instance.GetTaskId())
-	if !ledger.MayCollect(old, cellName, instance.GetEpoch()) || ledger.IsStarted(old) {
+	if !ledger.MayCollect(old, cellName, instance.GetEpoch()) {
+		return
+	}
+	if ledger.IsStarted(old) {
+		m.confirmAwaitedResult(now, old)
 		return
 	}
 	fenced := lifecycle.DescribeFence(now, old)
@@ -41,6 +45,18 @@ func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.I
 	}
 	task := lifecycle.CopyTask(old)
 	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	_ = m.committer.CommitTasks(now, task)
+}
+
+// confirmAwaitedResult records that the cell of a collecting task has the result, which may need further contacts to commit.
+func (m *Monitor) confirmAwaitedResult(now int64, old *ledgerpb.Task) {
+	if old.FencedInstance.HasExited {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	task.FencedInstance = ledger.CopyMessage(old.FencedInstance)
+	task.FencedInstance.HasExited = true
+	lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET}).Cell = task.Cell
 	_ = m.committer.CommitTasks(now, task)
 }
 
@@ -83,18 +99,18 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	cell := m.state.Cell(fenced.Cell)
 	record := cell.Record
 	isGone := ledger.IsLeavingService(record) && record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
-	mayRecover := fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
 	switch {
 	case isGone || now >= task.Spec.Deadline+ResultTimeout:
 		return false
 	case ledger.HasDiskFault(record):
-		return mayRecover
+		return fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
 	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell):
 		return false
-	case !fenced.HasExited && m.GetLastHeartbeat(cell.Name) >= fenced.StoppedAt+exitReportDelay:
+	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.GetLastHeartbeat(cell.Name) >= fenced.StoppedAt+exitReportDelay:
 		return false // The cell has stopped the job, and would have reported an earlier exit.
 	}
-	return mayRecover || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
+	mayBeReset := fenced.HasExited && now < max(fenced.StoppedAt, m.GetLastHeartbeat(cell.Name), m.leaderSince)+ResetTimeout
+	return mayBeReset || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
 }
 
 // isLinkSuspected reports whether the ground link explains the silence of cell: it is down, has only just returned, or is slow.
