@@ -25,6 +25,9 @@ Only successes are collected. A fenced job may fail because it is fenced, for ex
 **A wrong guess.** The first version never gave up a reported result. A cell that corrupts everything that it sends then kept its tasks forever, which
 `simulation.TestFailuresThatOthersSeeQuarantineCell` showed. A quarantined cell's result is now given up, but only for an instance that can start at once.
 
+**Two later corrections.** An independent test found that a restore discarded a result that the backup could still have collected; it now adopts that. And heartbeats
+after a fence counted as proof that the job had not exited, so a contact too short for the commit led to a rejection in the next gap.
+
 **The platform timeout** is three orbits. `Cell.are_copies_expired` keeps the former 15 minutes for the repair of copies, and for a shard of two platforms.
 
 **Costs.** A task on a destroyed platform that cannot run again ends a day after its deadline, unless the operator drains the cells. A job without data stays in its agent's memory until the answer to its exit.

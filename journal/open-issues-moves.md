@@ -16,6 +16,9 @@ Neither was kept. Both lose work in the announced failure alone, to guard agains
 One more copy of a cell's 60 states is about 1.2 TB, which takes one backplane 16 minutes. The target usually needs a delta, and a further holder the whole state. Until that has crossed the backplanes, two healthy cells cannot have it, whatever the ledger says. A later transfer of the epoch
 only leaves the work on the cell that is expected to die. No acknowledged checkpoint or committed output depends on the single copy.
 
+A second attempt sent every handoff to two neighbors, as a small job's now goes [without a crosslink](crosslink-failures.md). Its evaluator runs did not end within their 280 s on a busy host, so it has no figures.
+It was not kept: each state would cross the source's backplane twice, and the second neighbor needs all of it, which is the same 16 minutes. The issue stays open.
+
 ## A silent platform costs a deadline
 
 `silent-platform-costs-deadline`. A job's call returns only with an acknowledgement, that needs a copy on a second platform, and no job runs past its deadline. While the only other platform is silent, a job that calls cannot finish unless one of the three yields.
@@ -55,6 +58,9 @@ The choice there is between a fraction of a watt and the state on the cell.
 - Carrying the suspicion in the checkpoint gives more restarts from the same state, with the same end.
 - Returning to an earlier state discards an acknowledged checkpoint, and perhaps committed outputs.
 - Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile. The first version missed a disk that was full for 13 s, because the agent probes only during its own operations. With a probe every 3 s, a job that had written nothing lost its work at its next call and ran again. A shortage between two probes would still escape.
+
+A second attempt looked for a counter that tells which job has met the full disk. In `/proc/PID/io`, a write that failed with `ENOSPC` looked exactly like one to a closed pipe: one call and no bytes.
+The issue stays open. A preallocated file system for each job would remove the cause, but needs a privileged agent, and was not tried.
 
 ## A cut stalls a move
 

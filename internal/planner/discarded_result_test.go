@@ -39,3 +39,24 @@ func TestRestoreNamesTheLogsOfAnInstanceThatEndedInTheLostHistory(t *testing.T) 
 		}
 	}
 }
+
+func TestRestoreAdoptsResultThatTheBackupCouldStillCollect(t *testing.T) {
+	for name, timeout := range map[string]int64{"waiting": 10 * hour, "collecting": 70 * second} {
+		t.Run(name, func(t *testing.T) {
+			s, cell := newTestShard(t, len(restoredCells), 1), restoredCells[0]
+			s.setPolicy(&pb.Policy{PlatformTimeout: 20 * second})
+			task := s.submit("job", 100, minute, timeout, asProgram, onPlatform(getPlatformName(cell)))
+			s.silentCells = map[string]bool{cell: true}
+			s.advance(minute)
+			s.restore(minute)
+			clear(s.silentCells)
+
+			s.finishRestoreWith(&pb.InventoryReport{
+				Versions:           []*pb.StoredVersion{newStoredResult(task, 1, 1, 0, &pb.StoredExit{})},
+				DiscardedInstances: []*pb.DiscardedInstance{{TaskId: task.Id, Tenant: task.Tenant, Logs: &pb.UnsavedLogs{Epoch: 1, Cell: cell}}},
+			})
+
+			s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+		})
+	}
+}

@@ -77,10 +77,13 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 // It omits the results of discarded instances, and what a cancellation has left unacknowledged.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
 	cancellation, requeue := m.findCancellation(task), m.MergeNotices(task).requeue
-	for _, version := range listed.Versions {
+	for index, version := range listed.Versions {
 		content := version.Checkpoint.Content
+		// A fence alone does not discard the success of the backup's last instance.
+		isCollectable := index == len(listed.Versions)-1 && content.Epoch == ledger.GetLastVersion(task).GetEpoch() &&
+			version.Exit.GetExitCode() == 0 && version.Exit.GetFailure() == ""
 		isAcknowledged := ledger.CompareVersions(content, cancellation.GetLastVersion()) == 0 || ledger.CompareVersions(content, requeue.GetLastVersion()) == 0
-		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, content.Epoch) && !isAcknowledged ||
+		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, content.Epoch) && !isAcknowledged && !isCollectable ||
 			cancellation != nil && ledger.CompareVersions(content, cancellation.LastVersion) > 0 {
 			continue
 		}

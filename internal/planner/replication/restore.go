@@ -152,8 +152,10 @@ func restoreTask(state *ledger.State, lost lostPeriod, old *ledgerpb.Task) *ledg
 		lifecycle.DecideTask(lost.end, task, RestoredCause)
 	}
 	// Unless it was reconciling, the ledger has seen the end of every earlier epoch, and has discarded what those left on the cells.
-	if ledger.NeedsObject(old.Spec) && old.Epoch > ledger.GetLastVersion(old).GetEpoch() && !state.MayAdoptData(old) {
-		lifecycle.EditRecovery(task).LastVersion = &ledgerpb.Content{Epoch: old.Epoch}
+	// A fenced instance whose result it could still collect counts as the last.
+	lastEpoch := cmp.Or(ledger.GetFencedInstance(old).GetEpoch(), old.Epoch)
+	if ledger.NeedsObject(old.Spec) && lastEpoch > ledger.GetLastVersion(old).GetEpoch() && !state.MayAdoptData(old) {
+		lifecycle.EditRecovery(task).LastVersion = &ledgerpb.Content{Epoch: lastEpoch}
 	}
 	RaiseTaskCounters(lost.start, lost.end, task)
 	return task
