@@ -1,9 +1,11 @@
 package planner_test
 
 import (
+	"errors"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
@@ -167,6 +169,31 @@ func TestAwaitedResultOutlastsContactThatIsTooShortToCommitIt(t *testing.T) {
 			d.expectCollecting(fenced.TaskId)
 		})
 	}
+}
+
+func TestAwaitedResultCommitsFromAnotherDiskOfItsCell(t *testing.T) {
+	d, fenced := fenceProgramInGap(t, 10*second)
+	clear(d.silent)
+
+	d.register("p0-c0", 2, 2, fenced)
+	d.advance(10 * second)
+
+	d.report(d.newSuccessReport(fenced.TaskId, d.state.Task(fenced.TaskId).Epoch), pb.Refusal_REFUSAL_NONE)
+}
+
+func TestSyntheticJobOnSilentPlatformKeepsItsResultAfterACut(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	id := d.submitStoppableProgram(10*second, true, func(spec *pb.Spec) { spec.Exec = nil })
+	d.silencePlatform("p0")
+	d.advance(40 * second)
+
+	d.publishSafetyShare("p0-c0")
+
+	var violation error
+	if d.state.Task(id) == nil {
+		violation = errors.New("the task is rejected, expected it to await its cell")
+	}
+	require.ExpectedFailure(t, "cut-discards-synthetic-result", violation)
 }
 
 func TestReportedResultOutlastsResetOfItsCell(t *testing.T) {

@@ -207,6 +207,10 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	ownCell := getOwnCell(task)
 	m.keepFormerHolders(now, object, task)
 	nameImpliedLogs(object)
+	// A collecting instance may have been issued before the disk with its result returned.
+	if own := ledger.FindReplica(object, ownCell); own != nil && ledger.IsCollecting(task) && !m.state.IsCurrent(own) {
+		m.DesignateReplica(object, m.state.Cell(ownCell).Record)
+	}
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
 		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
