@@ -3,14 +3,16 @@ package shard
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
 
 // reconnect registers cell 0 in a new session, as an agent with held does.
-func (f *fixture) reconnect(held agentpb.HeldSchedule) *testAgent {
-	agent, registration := &testAgent{}, makeRegistration(0)
+func (f *fixture) reconnect(agent *testAgent, held agentpb.HeldSchedule) *testAgent {
+	registration := makeRegistration(0)
 	agent.session, registration.AwaitsSchedule = f.OpenSession(agent), true
 	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{
 		Registrations: []*ledgerpb.Registration{registration}, AwaitsSchedules: true,
@@ -30,7 +32,7 @@ func TestCellIsConnectedOnlyOnceItHasAcknowledgedItsSchedule(t *testing.T) {
 	}
 	for range 20 {
 		f.log.now += 1_000
-		agent = f.reconnect(agentpb.HeldSchedule{})
+		agent = f.reconnect(&testAgent{}, agentpb.HeldSchedule{})
 	}
 	expectLiveness(ledgerpb.Liveness_LIVENESS_UNREACHABLE)
 
@@ -48,11 +50,35 @@ func TestNewSessionCarriesOnlyTheChangedRecords(t *testing.T) {
 	f.submit(makeCancel("a", "removed"), makeSubmit("a", "added"))
 	f.settle()
 
-	update := f.reconnect(held).takeUpdates()[0]
+	update := f.reconnect(&testAgent{}, held).takeUpdates()[0]
 	if len(held.Tasks) != 2 || len(update.Tasks) != 1 || update.Tasks[0].RequestId != "added" {
 		t.Fatalf("sent tasks = %v to an agent with %d, expected only the added one", update.Tasks, len(held.Tasks))
 	}
 	if held.Restore(update); len(update.Tasks) != 2 || update.Tasks[1].RequestId != "kept" {
 		t.Errorf("restored tasks = %v, expected the added and the kept one", update.Tasks)
+	}
+}
+
+func TestChangesBeforeTheFirstResponseReplaceHeldRecords(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	listTasks := func() []*ledgerpb.Task {
+		return schedule.MakeFullUpdate(f.state.Cell(makeRegistration(0).Cell), 0).Tasks
+	}
+	f.submit(makeSubmit("a", "changed"), makeSubmit("a", "removed"))
+	f.settle()
+	held := agentpb.HeldSchedule{Tasks: listTasks()}
+	agent := f.reconnect(&testAgent{isStalled: true}, held)
+	jobEnd := &ledgerpb.JobEndReport{Instance: &ledgerpb.Instance{TaskId: held.Tasks[0].Id, Epoch: held.Tasks[0].Epoch}}
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{
+		{Number: 1, Report: &ledgerpb.Report{Cell: held.Tasks[0].Cell, Kind: &ledgerpb.Report_JobEnd{JobEnd: jobEnd}}},
+	}})
+	f.submit(makeCancel("a", "removed"))
+	f.settle()
+	agent.isStalled = false
+	f.settle()
+
+	update, expected := agent.takeUpdates()[0], listTasks()[0]
+	if held.Restore(update); len(update.Tasks) != 1 || !proto.Equal(update.Tasks[0], expected) || expected.Revision == held.Tasks[0].Revision {
+		t.Errorf("restored tasks = %v, expected only a new revision: %v", update.Tasks, expected)
 	}
 }

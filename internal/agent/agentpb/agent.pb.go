@@ -516,7 +516,7 @@ type ScheduleUpdate struct {
 	// The agent keeps these for its inventory. They may concern any task of the shard.
 	Notices []*ledgerpb.TaskNotice `protobuf:"bytes,20,rep,name=notices,proto3" json:"notices,omitempty"`
 	// In a full update, bit i (of byte i/8, from the lowest) means that the record
-	// of HeldRecords.digests[i] belongs to the schedule. The update omits it.
+	// of HeldRecords.digests[i] belongs to the schedule, unless the update replaces or removes it.
 	Unchanged []byte `protobuf:"bytes,280,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// These replace record, tasks and objects, unless the agent is on the servers' network.
 	RecordDelta   *RecordDelta   `protobuf:"bytes,281,opt,name=record_delta,json=recordDelta,proto3" json:"record_delta,omitempty"`

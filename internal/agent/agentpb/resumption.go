@@ -62,16 +62,26 @@ func OmitHeldRecords(update *ScheduleUpdate, digests []uint64) {
 	update.Objects = slices.DeleteFunc(update.Objects, func(object *ledgerpb.Object) bool { return markIfHeld(computeObjectDigest(object)) })
 }
 
-// Restore undoes OmitHeldRecords for the digests of h.
+// Restore undoes OmitHeldRecords for the digests of h. Later changes may have been merged into update, and take precedence.
 func (h HeldSchedule) Restore(update *ScheduleUpdate) {
-	for index := range min(8*len(update.Unchanged), len(h.Tasks)+len(h.Objects)) {
-		switch {
-		case update.Unchanged[index/8]&(1<<(index%8)) == 0:
-		case index < len(h.Tasks):
-			update.Tasks = append(update.Tasks, h.Tasks[index])
-		default:
-			update.Objects = append(update.Objects, h.Objects[index-len(h.Tasks)])
+	update.Tasks = appendUnchanged(update.Tasks, update.RemovedTaskIds, h.Tasks, update.Unchanged, 0)
+	update.Objects = appendUnchanged(update.Objects, update.RemovedObjectIds, h.Objects, update.Unchanged, len(h.Tasks))
+	update.Unchanged = nil
+}
+
+// appendUnchanged adds to sent the held records that the bits of unchanged mark from firstBit on, except those that are sent or removed.
+func appendUnchanged[R interface{ GetId() uint64 }](sent []R, removedIDs []uint64, held []R, unchanged []byte, firstBit int) []R {
+	isSuperseded := make(map[uint64]bool, len(sent)+len(removedIDs))
+	for _, record := range sent {
+		isSuperseded[record.GetId()] = true
+	}
+	for _, id := range removedIDs {
+		isSuperseded[id] = true
+	}
+	for index, record := range held {
+		if bit := firstBit + index; bit/8 < len(unchanged) && unchanged[bit/8]&(1<<(bit%8)) != 0 && !isSuperseded[record.GetId()] {
+			sent = append(sent, record)
 		}
 	}
-	update.Unchanged = nil
+	return sent
 }
