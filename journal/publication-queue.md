@@ -25,5 +25,10 @@ four times as long as the rest of the last step, up to 40 ms.
 In three paired runs of `BenchmarkCutOfLongJobs` on a shared host, the serial CPU time for 6,400 cells fell from 4.1 to 5.1 s to 3.8 to 4.1 s.
 On 1,600 cells the gain was within the noise.
 
+**Result.** With these changes and without the storm of fair-share preemptions, the scenario on 1,280 cells kept every promise, on 10 cores of a
+separate machine. Publications took 0.13 s at the median and at most 1.7 s (one run).
+One cut of 6,400 cells on real processes has not been shown to commit within 5 s. Before the parallel decoding, on a host with a load of 96 on 32 cores,
+5,341 cells had committed after 19 s, in which the loop got 7.7 s of CPU time. Two attempts on a separate machine did not reach the cut.
+
 **What remains.** Before that change, on 1,600 cells, the benchmark took 0.64 ms of the serial loop for each cell: 49% in the commit, 22% to choose the victims, 16% to build
 their revisions and 11% to decode the tasks. The limits alone would take 6 µs. Only a cut that rewrites no task can approach that (`cut-of-many-jobs`).
