@@ -67,6 +67,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | A quota across shards is a bounded counter | [bounded-counter](bounded-counter.md) | `planner/quota` | Current |
 | New records wait until every server is upgraded | [upgrade-gate](upgrade-gate.md) | `cluster/directory`, `server` | Replaced by the next |
 | All nodes use one protocol version | [one-protocol-version](one-protocol-version.md) | `cluster/pki` | Current |
+| The speed of a full shard after the new lifecycle | [speed-after-lifecycle](speed-after-lifecycle.md) | `planner` | Current |
 | An archive keeps the change feed | [continuous-backup](continuous-backup.md) | `server/backup` | Current |
 | Routing among shards | [sharding](sharding.md) | `server` | Current |
 | Refusing requests cheaply | [overload](overload.md) | `server` | Current; the gate is now a pool of [admission](admission.md) |

@@ -34,7 +34,7 @@ func listMutations() []mutation {
 		{name: "budget-recheck", edits: []edit{removeBudgetRecheck}},
 		{name: "budget-recheck-and-shedding", edits: []edit{
 			removeBudgetRecheck,
-			{"planner/limits.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
+			{"planner/limits.go", "transaction.Tasks = plan.ListRevisions(", "_ = plan.ListRevisions("},
 		}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
