@@ -90,7 +90,8 @@ that the code had when they were written. Packages are below `internal/`, except
 | The agent has a pure core | [agent-core](agent-core.md) | `agent/core` | Current |
 | Jobs run on a lease of the sensor's readings | [sensor-lease](sensor-lease.md) | `agent` | Current |
 | Quarantine, restarts, duplicate agents and clock steps | [sick-nodes](sick-nodes.md) | `planner/liveness`, `agent` | Current |
-| One sandbox for root and for an ordinary user | [sandbox](sandbox.md) | `driver/sandbox` | Current |
+| One sandbox for root and for an ordinary user | [sandbox](sandbox.md) | `driver/sandbox` | Current, but its polling is now the fallback |
+| Limits by the kernel, and one supervisor for each agent | [kernel-limits](kernel-limits.md) | `driver/sandbox`, `driver/cgroup`, `driver/initprocess` | Current |
 | What a job resumes from | [checkpoint-modes](checkpoint-modes.md) | `driver/exec` | Current |
 | A stopped job's logs stay on its cell | [unsaved-logs](unsaved-logs.md) | `ledger`, `server` | Current |
 | Moving a program with its memory | [process-mode](process-mode.md) | `driver/exec`, `driver/pagestore` | Current |

@@ -59,3 +59,11 @@ func TestJobUnderTheEngineSeesItsMemoryLimitAndTheCPUTopology(t *testing.T) {
 		t.Errorf("stdout = %q, expected the memory limit and core 0", stdout)
 	}
 }
+
+func TestEngineReturnsTheFamilyOfAnInterfaceAddress(t *testing.T) {
+	t.Parallel()
+	startProcessScript(t, `/usr/bin/python3 -c '
+import fcntl, socket
+SIOCGIFADDR = 0x8915
+assert fcntl.ioctl(socket.socket(), SIOCGIFADDR, b"lo" + bytes(38))[16] == socket.AF_INET'`).requireSuccess()
+}

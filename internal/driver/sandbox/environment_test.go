@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -78,6 +79,19 @@ for path in PATHS:
     waiter.join()
     fcntl.flock(other, fcntl.LOCK_UN)
     assert try_lock(path)`, 1<<30, 1<<20).requireSuccess()
+}
+
+func TestRecordLocksOnDevicesApplyWithinOneJob(t *testing.T) {
+	t.Parallel()
+	const tryLock = `result = libc.lockf(os.open("/dev/full", os.O_WRONLY), os.F_TLOCK, ctypes.c_long(0))` + "\n"
+	startUntilReady(t, tryLock+"print('ready'); time.sleep(600)")
+	p := startProgram(t, tryLock+"print(result)", 1<<30, 1<<20)
+	p.requireSuccess()
+	var violation error
+	if p.readOutput() != "0\n" {
+		violation = errors.New("a job saw another's lock on /dev/full")
+	}
+	require.ExpectedFailure(t, "record-locks-on-devices", violation)
 }
 
 func TestLimitsApplyToAProcessThatIsNotDumpable(t *testing.T) {
