@@ -75,7 +75,14 @@ func (g *Group) getDirectory(controller string) string {
 	return cmp.Or(g.Paths[Unified], g.Paths[controller])
 }
 
+// version1Mutex serializes the library's managers of version 1, which share their subsystems' state.
+var version1Mutex sync.Mutex
+
 func (g *Group) setResources(resources cgroups.Resources) error {
+	if !g.Paths.IsUnified() {
+		version1Mutex.Lock()
+		defer version1Mutex.Unlock()
+	}
 	resources.SkipDevices = true
 	return g.manager.Set(&resources)
 }

@@ -4,9 +4,9 @@ package initprocess
 
 import "syscall"
 
-func cloneInit(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
-
-func cloneCommand(_, _, _ uintptr, _ *sharedState) int { return -int(syscall.ENOSYS) }
+func cloneProcess(_, _, _ uintptr, _ func(*sharedState), _ *sharedState) int {
+	return -int(syscall.ENOSYS)
+}
 
 func runReaper() {}
 

@@ -75,7 +75,7 @@ func runInit(shared *sharedState) {
 	}
 	transferReport(unix.SYS_WRITE, &message)
 	transferReport(unix.SYS_READ, &message)
-	if result := cloneCommand(shared.cloneNumber, shared.cloneArguments[0], shared.cloneArguments[1], shared); result < 0 {
+	if result := cloneProcess(shared.cloneNumber, shared.cloneArguments[0], shared.cloneArguments[1], runCommand, shared); result < 0 {
 		shared.failure = report{errno: syscall.Errno(-result), callIndex: cloneIndex}
 	}
 	transferReport(unix.SYS_WRITE, &shared.failure)

@@ -80,7 +80,7 @@ func Start(config Config) (*Process, error) {
 	p.shared.initCalls, p.shared.reaperCalls = p.setup.calls, p.reaper.calls
 	RunWithoutSignals(func() {
 		const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_NEWPID | uintptr(unix.SIGCHLD)
-		p.ID = cloneInit(unix.SYS_CLONE, flags, getStackTop(&p.shared.initStack), &p.shared)
+		p.ID = cloneProcess(unix.SYS_CLONE, flags, getStackTop(&p.shared.initStack), runInit, &p.shared)
 	})
 	if p.ID < 0 {
 		p.Release()
@@ -110,7 +110,7 @@ func addRenumbering(script *Script, descriptors []int) {
 	script.AddCall("close_range", unix.SYS_CLOSE_RANGE, socketDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
 }
 
-// getStackTop leaves room for the frame of cloneInit or cloneCommand.
+// getStackTop leaves room for the frame of cloneProcess.
 func getStackTop(stack *[stackWordCount]uint64) uintptr {
 	const frameWordCount, alignment = 16, 16
 	return uintptr(unsafe.Pointer(&stack[stackWordCount-frameWordCount])) &^ (alignment - 1)
