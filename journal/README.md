@@ -11,6 +11,8 @@ that the code had when they were written. Packages are below `internal/`, except
 | Windows that a waiting task can rely on | [honest-windows](honest-windows.md) | `planner` | Current |
 | When a waiting task gets its reservation | [booking](booking.md) | `planner` | Current; the fluid plan replaced late windows |
 | Cuts, large tasks and preemption | [making-room](making-room.md) | `planner` | Current |
+| One phase, one eviction record, and leases | [phases-evictions-and-leases](phases-evictions-and-leases.md) | `planner/preemption`, `ledger` | Current |
+| A stored rank, and no storm after a cut | [stored-rank](stored-rank.md) | `planner`, `ledger` | Current |
 | Moving small jobs to place a large one | [relocation](relocation.md) | `planner` | Current |
 | Margins follow observed delays | [margins](margins.md) | `planner` | Current |
 | Tenant shares that hold against floods | [fairness](fairness.md) | `planner` | Current; the fluid plan added classes |

@@ -153,3 +153,14 @@ func TestMovingTaskWithoutSourceReservationCountsAgainstQuota(t *testing.T) {
 	s.submit("next", 500, minute, hour)
 	s.expectDecision("next", deferred, "QUOTA_EXCEEDED")
 }
+
+func TestCutMakesNoTenantDominant(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for _, tenant := range []string{"a", "b", "c", "d", "e"} {
+		s.submitMany(tenant+"/job", 4, 90, hour, 24*hour)
+	}
+
+	s.publish("p0-c0", 1300)
+
+	expectEqual(t, "a new tenant has precedence", s.planner.isBelowFairShare(s.planner.getTenant("new")), false)
+}

@@ -46,6 +46,8 @@ func TestRecordCopiesKeepEveryField(t *testing.T) {
 	}
 	task := populateFields(&ledgerpb.Task{})
 	actual := CopyTask(task)
+	// Decoding has converted these, and no new revision has them.
+	task.LegacyHasJobEnded, task.LegacyPendingStop, task.LegacyEvictorIds, task.LegacyHasLostOverrun = false, nil, nil, false
 	if task.Revision++; !proto.Equal(actual, task) {
 		t.Errorf("copyTask = %v, expected %v", actual, task)
 	}
