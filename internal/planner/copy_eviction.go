@@ -67,7 +67,7 @@ func (p *Planner) planCopyEviction(now int64, task *ledgerpb.Task, start int64) 
 				if plan == nil {
 					continue
 				}
-				saveEnd = max(saveEnd, preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, []timeline.Grant{storage}, plan.ListRevisions())))
+				saveEnd = max(saveEnd, preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, []timeline.Grant{storage}, plan.ListRevisions())))
 				nominee.victims = append(nominee.victims, plan.ListRevisions()...)
 			}
 			if nominee.storageCells = holders; isSufficient {

@@ -243,7 +243,7 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 		return false
 	}
 	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
-	if ledger.HasAdvanceReservation(old) && (profile[0].Start > now || preemption.FindSaveEnd(p, now, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
+	if ledger.HasAdvanceReservation(old) && (profile[0].Start > now || preemption.FindSaveEnd(p, now, old, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

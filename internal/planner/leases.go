@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -240,30 +239,4 @@ func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
 	if !ledger.IsStopping(task) && mayExtendReservation(task) {
 		p.continueTask(now, task, preemption.LevelNone)
 	}
-}
-
-// postponeWindowForSave returns the next revision of the task whose window would leave task, the first leased revision of
-// old, less than its save time. The result is empty if there is no such window, or its task lacks the slack for a later one.
-func (p *Planner) postponeWindowForSave(now int64, old, task *ledgerpb.Task) (revisions []*ledgerpb.Task) {
-	cell, trial := p.fleet.cells.Get(task.Cell), ledger.CopyMessage(task)
-	preemption.ReconcileCell(p.state, p, cell.Cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{trial}})
-	booking := p.state.Task(trial.Eviction.GetBeneficiaryId())
-	if !ledger.HasAdvanceReservation(booking) || booking.Cell != cell.name || ledger.HasScheduledEviction(old) {
-		return nil
-	}
-	saveEnd := preemption.FindSaveEnd(p, now, []preemption.Victim{{Task: old, ReleaseAt: booking.Reservation[0].Start, IsFenced: true}})
-	preemption.DelayForSaves(now, booking, saveEnd, func(start int64) bool {
-		demand := p.newCellDemand(now, booking, cell)
-		demand.Start = start
-		profile, isFound := p.fitProfile(now, booking, cell, &demand)
-		if isFound && start > booking.Reservation[0].Start && profile[0].Start <= saveEnd {
-			postponed := lifecycle.CopyTask(booking)
-			cause, _ := lifecycle.ToCause(p.computeFootprint(booking, cell).FindShortfall(cell.GetVacancy()))
-			p.assignProfile(now, postponed, cell, profile)
-			lifecycle.DecideTask(now, postponed, cmp.Or(cause, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}))
-			revisions = append(revisions, postponed)
-		}
-		return revisions != nil
-	})
-	return revisions
 }

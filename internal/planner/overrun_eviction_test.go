@@ -238,3 +238,17 @@ func TestWindowWaitsForTheSaveOfAJobThatBeginsToOverrunIntoIt(t *testing.T) {
 	s.handOff("job", minute+second)
 	s.expectFirstInstanceRunning("next")
 }
+
+func TestTaskWithSlackWaitsUntilASuspendedLeaseCanSave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1000, second, hour, mayOverrun, withGracePeriod(3*second), withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 20*second)
+	s.publish("p0-c0", 600)
+	s.submit("next", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 30*second)
+
+	s.publish("p0-c0", 2000)
+
+	s.awaitSave("job", minute)
+	s.expectFirstInstanceRunning("job")
+}

@@ -191,7 +191,8 @@ func (p *Planner) mergeRevisions(now int64, quotaVictims, displaced []*ledgerpb.
 		} else if victim := quotaVictims[index]; ledger.HasScheduledEviction(task) && ledger.IsStarted(victim) && !ledger.IsStopping(victim) {
 			// The suspended instance keeps its footprint, so its eviction must stay scheduled.
 			victim.Decision = p.state.Task(task.Id).Decision
-			preemption.ScheduleEviction(now, victim, preemption.GetClaim(task))
+			preemption.ScheduleEviction(victim, preemption.GetClaim(task))
+			preemption.DeferOrStop(now, victim, preemption.GetClaim(task))
 		}
 	}
 	return quotaVictims

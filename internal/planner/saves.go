@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -65,7 +64,7 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	if plan.DroppedWork > 0 || cell.HasLeases() {
 		displaced = plan.ListRevisions()
 	}
-	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, plan.Incoming, displaced))
+	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, plan.Incoming, displaced))
 	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
 		delayed.MayAwaitSlot = true
@@ -81,7 +80,7 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
-	saveEnd := preemption.FindSaveEnd(p, now, p.listVictims(now, task, cell.Cell, profile, nil))
+	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
 	if saveEnd == 0 {
 		return profile
 	}
@@ -102,7 +101,7 @@ func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cel
 func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool {
 	profile := lifecycle.AppendGrants(nil, target.Profile, now)
 	victims := slices.DeleteFunc(p.listVictims(now, task, target.Cell, profile, displaced), func(victim preemption.Victim) bool { return !victim.IsFenced || victim.ReleaseAt > now })
-	if preemption.FindSaveEnd(p, now, victims) == 0 {
+	if preemption.FindSaveEnd(p, now, task, victims) == 0 {
 		return false
 	}
 	delay := p.estimateSaveTime(task) + preemption.CaptureTime + lifecycle.RejectionMargin
@@ -164,44 +163,4 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	lifecycle.ReplaceProfile(now, task, preemption.TruncateProfile(profile, min(runEnd, releaseAt)))
 	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
 	return true
-}
-
-// releaseVictims commits the evictions that are due at the start of the task's advance reservation, if the task can then start.
-func (p *Planner) releaseVictims(now int64, task *ledgerpb.Task) {
-	transaction := p.committer.NewTransaction(now)
-	for old := range p.listDueVictims(now, task) {
-		victim := lifecycle.CopyTask(old)
-		preemption.Evict(now, victim, preemption.GetClaim(old))
-		victim.Phase = ledger.ComputePhase(victim)
-		transaction.Tasks = append(transaction.Tasks, victim)
-	}
-	if len(transaction.Tasks) == 0 {
-		return
-	}
-	isBlocked := false
-	if change, err := p.state.Apply(transaction); err == nil {
-		_, isBlocked = p.checkDueWindow(now, task)
-		p.state.Revert(change)
-	}
-	if !isBlocked {
-		_ = p.committer.Commit(transaction)
-	}
-}
-
-// listDueVictims yields the instances whose footprint is released by the start of the task's advance reservation.
-func (p *Planner) listDueVictims(now int64, task *ledgerpb.Task) iter.Seq[*ledgerpb.Task] {
-	return func(yield func(*ledgerpb.Task) bool) {
-		for index, name := range slices.Concat([]string{task.Cell}, task.StorageCells) {
-			cell := p.state.Cell(name)
-			if cell == nil || !cell.HasRevocableInstances() || index > 0 && name == task.Cell {
-				continue
-			}
-			for old := range cell.StartedTasks {
-				isDue := old.Cell == name && preemption.GetReleaseTime(old) <= max(now, task.Reservation[0].Start)
-				if isDue && (old.Eviction.BeneficiaryId == task.Id || !p.computeFootprint(task, p.fleet.cells.Get(name)).FitsIn(cell.GetVacancy())) && !yield(old) {
-					return
-				}
-			}
-		}
-	}
 }

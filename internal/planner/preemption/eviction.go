@@ -81,10 +81,9 @@ func RecordClaim(now int64, task *ledgerpb.Task, claim Claim) {
 	}
 }
 
-// ScheduleEviction decides task, a new record of an instance, whose footprint goes to the window of the claim's beneficiary. ReconcileCell sets the times.
-func ScheduleEviction(now int64, task *ledgerpb.Task, claim Claim) {
+// ScheduleEviction notes in task, a new record of an instance, that its footprint goes to the window of the claim's beneficiary. ReconcileCell sets the times.
+func ScheduleEviction(task *ledgerpb.Task, claim Claim) {
 	task.Eviction = claim.newEviction(GetReleaseTime(task), true)
-	DeferOrStop(now, task, claim)
 }
 
 // WithdrawPower takes the whole profile from task, a new record, and decides it. An instance stays on its cell if it may be suspended.

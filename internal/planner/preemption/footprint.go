@@ -147,7 +147,8 @@ func (c *Plan) reviseEvictedCandidate(candidate *candidateTask, task *ledgerpb.T
 	report, _ := lifecycle.ToCause(timeline.Shortfall{Resource: candidate.eviction.Resource, Requested: requested, Available: requested - candidate.eviction.GetDeficit()})
 	if candidate.isEvictionScheduled && !ledger.IsStopping(task) {
 		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
-		ScheduleEviction(c.now, task, c.newClaim(report))
+		ScheduleEviction(task, c.newClaim(report))
+		DeferOrStop(c.now, task, c.newClaim(report))
 	} else {
 		Evict(c.now, task, c.newClaim(report))
 	}

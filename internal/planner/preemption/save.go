@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -20,6 +21,8 @@ const (
 	ReservedSlack = 2_000
 	// minUnsavedTime is the least run time for whose save a task waits. It keeps a job that has just restarted from delaying that task again.
 	minUnsavedTime = 1_000
+	// minPowerWait is the least time for which a task waits until a suspended lease has the power for its stop signal.
+	minPowerWait = 60_000
 	// maxInitialRun bounds how long a restarted instance runs before a save whose time has already come.
 	maxInitialRun = 5_000
 )
@@ -61,8 +64,18 @@ type Victim struct {
 	IsFenced bool
 }
 
-// FindSaveEnd returns the time until which the other task must wait so that each of victims gets its whole save time, or 0 if each does.
-func FindSaveEnd(link Link, now int64, victims []Victim) (saveEnd int64) {
+// FindSaveEnd returns the time until which task must wait so that each of victims gets its whole save time, or 0 if each does.
+// A suspended lease that saves only on its stop signal first needs power. A task that is not critical waits for that as long as the unsaved work took.
+func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (saveEnd int64) {
+	for _, victim := range victims {
+		if job := victim.Task; victim.IsFenced && job.Lease != nil && ledger.SavesOnStopSignal(job) && job.Phase == ledger.PhaseActive && !CanSave(now, job) &&
+			task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+			unsavedTime := lifecycle.EstimateLostWork(now, job, lifecycle.InterruptionFence) / job.Spec.Power
+			if end := now + max(minPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime >= minUnsavedTime {
+				saveEnd = max(saveEnd, end)
+			}
+		}
+	}
 	victims = slices.DeleteFunc(victims, func(victim Victim) bool { return !IsWorthSaving(now, victim.Task) })
 	var stateBytes int64
 	for _, victim := range victims {
