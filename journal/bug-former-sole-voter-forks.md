@@ -22,5 +22,16 @@ That left three cases, which a second fix addressed:
 the first must lead. So the second does too, until a peer reaches it. Requiring a majority of the servers in the directory would narrow this to clusters of one. It was rejected, because a single server
 with joined but unused peers, or the survivor of a lost quorum, would not survive a restart, and could not remove those peers either.
 
+**A later attempt** looked for evidence outside the machine, and found none that is always there.
+
+| Option | Outcome |
+| --- | --- |
+| A majority of the directory's servers | Built. The expected failure stayed, since the old directory names no peer. `add-shard` on one of two servers no longer finished, so it was reverted. |
+| The agents, which know the later servers | Not built. A new single server has no agent and must lead, so silence proves nothing, and agents no longer dial a removed server. |
+| A client that sends the highest term that it has seen | Not built. Each run of the command line is a new client, and it would acknowledge the first lost task. |
+| Pings to removed servers | Not built. Their certificates are revoked and their addresses may be reused, and a server that is cut off gets none. |
+
+Only storage that a rollback spares, such as a hardware counter, separates the two histories.
+
 **Tests.** `consensus.TestFormerSoleVoterWaitsForTheAssignedReplicas`, the tests in `sole_voter_test.go` of `consensus` and `server`, and
 `consensus.TestFormerSoleVoterWithAnOldAssignmentDiscardsItsHistory`, which has the expected failure.

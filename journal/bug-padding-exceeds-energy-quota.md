@@ -11,6 +11,6 @@ The fixed padding of a start, at most 200 ms, stays outside the quota, or else a
 
 Dropping that padding for every tenant with an energy quota was rejected: on a slow server, a job that may not be suspended would then be stopped although its tenant has quota to spare.
 
-**Limit.** A reservation also has time to stage inputs, and to handle a stop signal. That now counts, and delays later tasks, but admission compares only the task's work with the free quota.
+**Limit.** A reservation also has time to stage inputs, and to handle a stop signal. That now counts, and delays later tasks, but admission compares only the task's work with the free quota. It is open as `preparation-exceeds-energy-quota`.
 
 **Test.** `planner.TestPaddingAfterLateStartsTakesOnlyTheFreeEnergyQuota`.

@@ -1,9 +1,11 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -72,4 +74,18 @@ func TestEnergyQuotaDoesNotLimitALease(t *testing.T) {
 
 	s.expectFirstInstanceRunning("endless")
 	s.expectFirstInstanceRunning("other")
+}
+
+func TestTimeToPrepareAJobStaysWithinTheEnergyQuota(t *testing.T) {
+	const quotaWork = 1000 * watt * second
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
+
+	s.submit("job", 1000, second, hour, func(spec *pb.Spec) { spec.StateBytes = 1 << 30 })
+
+	var violation error
+	if held := s.getHeldQuota().ReservedWork; held > quotaWork {
+		violation = fmt.Errorf("the tenant holds work=%d, expected at most %d", held, quotaWork)
+	}
+	require.ExpectedFailure(t, "preparation-exceeds-energy-quota", violation)
 }
