@@ -52,3 +52,9 @@ Each record is compressed against its own previous version instead, and only bey
 
 Publications are sent whole. Each agent opens a TLS connection about every 45 s to check its certificate. A new leader knows no round trips, so on a
 slow link cells are `UNREACHABLE` for some seconds after an election, and a gap that spans one gets no allowance before early recovery.
+
+## A regression in restores
+
+A cell became connected only with the heartbeat that acknowledged its schedule. Its inventory could arrive first, so a restore took the cell for
+disconnected, copied no result from or to it, and ran a failed job again. An existing test on real processes showed that under the race detector.
+An inventory answers the schedule, so it now counts as the acknowledgement.

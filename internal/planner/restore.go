@@ -21,6 +21,8 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	if cell == nil || !p.state.IsReconciling() {
 		return &ledgerpb.Result{}
 	}
+	// The last inventory decides which results are copied, and only connected cells can copy one.
+	p.liveness.AcknowledgeSchedule(now, cell.Cell)
 	p.repeatLostPublication(now, cell.Record, inventory.PreviousRecord)
 	if inventory.SensedLimit != nil {
 		limits := cell.Record.Limits

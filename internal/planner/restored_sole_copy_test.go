@@ -152,3 +152,21 @@ func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.
 	}
 	require.ExpectedFailure(t, "restore-discards-last-copy", violation)
 }
+
+func TestRestoreKeepsAResultIfInventoriesPrecedeTheirHeartbeats(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	checkpoint, result := newStoredCheckpoint(task, 1, 1, 1), newStoredResult(task, 1, 2, 1, &pb.StoredExit{ExitCode: 3})
+
+	for index, cell := range restoredCells {
+		registration := &pb.Registration{Cell: cell, Platform: getPlatformName(cell), Agent: s.state.Cell(cell).Record.Agent, AwaitsSchedule: true}
+		s.execute(&pb.Command{Kind: &pb.Command_Register{Register: registration}})
+		inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}, IsLast: true}
+		if index == 0 {
+			inventory.Versions = append(inventory.Versions, result)
+		}
+		s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: cell, Kind: &pb.Report_Inventory{Inventory: inventory}}}})
+	}
+	s.completeResultFetches(task, checkpoint, result)
+
+	s.expectStatus("job", pb.Status_STATUS_FAILED)
+}

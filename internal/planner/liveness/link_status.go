@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
@@ -55,6 +56,16 @@ func (m *Monitor) RecordLinkStatus(now int64, name string, status LinkStatus) {
 			neighborLink.vouchedAt = max(neighborLink.vouchedAt, now-status.Lag)
 			m.cellLinks[neighborName] = neighborLink
 		}
+	}
+}
+
+// AcknowledgeSchedule connects a responsive cell at once, for a report that answers its schedule.
+// Such a report may precede both the heartbeat with the acknowledgement and the tick that would act on it.
+func (m *Monitor) AcknowledgeSchedule(now int64, cell *ledger.Cell) {
+	m.cellLinks[cell.Name] = m.getCellLink(cell.Name, false)
+	const connected = ledgerpb.Liveness_LIVENESS_CONNECTED
+	if cell.Record.Liveness != connected && m.findReachability(now, cell) == connected {
+		m.commitLiveness(now, cell, connected)
 	}
 }
 
