@@ -2,9 +2,9 @@ package ledger
 
 import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 
-// CanHost reports whether the cell's operator admits an instance of the task. A cordoned cell keeps its own jobs.
+// CanHost reports whether the cell meets the task's requirements, and its operator admits an instance. A cordoned cell keeps its own jobs.
 func CanHost(cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
-	return !cell.Cordoned || IsStarted(task) && task.Cell == cell.Name
+	return (!cell.Cordoned || IsStarted(task) && task.Cell == cell.Name) && MeetsRequirements(cell.Agent, task.Spec)
 }
 
 // CanShareStorage reports whether task may move with Move.SharesStorage.

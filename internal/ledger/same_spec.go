@@ -89,6 +89,7 @@ func undoRevisions(stored, submitted *ledgerpb.Spec, ignoresOverrun bool) {
 		}
 	}
 	stored.Original, stored.Revision, stored.UnpackedBytes, stored.CoveredUnpackedBytes = nil, 0, 0, 0
+	stored.ImageArchitecture = ""
 	if stored.Pipeline != nil {
 		stored.Pipeline.BlockerIds = nil
 	}

@@ -24,7 +24,7 @@ func computeSpecWeight(spec *ledgerpb.Spec) int64 {
 		return 0
 	}
 	listEntryCount := len(spec.Platforms) + len(spec.Cells) + len(spec.OutputPaths) + len(spec.Exec.GetCommand()) + len(spec.Pipeline.GetDependsOn())
-	mapEntryCount := len(spec.Labels) + len(spec.Exec.GetEnv()) + len(spec.Exec.GetSecrets())
+	mapEntryCount := len(spec.Labels) + len(spec.Requirements) + len(spec.Exec.GetEnv()) + len(spec.Exec.GetSecrets())
 	memory := byteCount + inputMemory*len(spec.Inputs) + mapEntryMemory*mapEntryCount + listEntryMemory*listEntryCount
 	return int64(max(byteCount/specBytesPerTask, memory/specMemoryPerTask))
 }

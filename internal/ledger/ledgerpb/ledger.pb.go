@@ -474,8 +474,14 @@ type Spec struct {
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	// The part of unpacked_bytes that the task's object already reserves; see ledger.SetUnpackedBytes.
 	CoveredUnpackedBytes int64 `protobuf:"varint,151,opt,name=covered_unpacked_bytes,json=coveredUnpackedBytes,proto3" json:"covered_unpacked_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The labels that the job's cell must have.
+	Requirements []*Label `protobuf:"bytes,520,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	// Nil for a job without devices.
+	Resources *DeviceRequest `protobuf:"bytes,521,opt,name=resources,proto3" json:"resources,omitempty"`
+	// The architecture of the job's image, resolved at submission. Empty without an image.
+	ImageArchitecture string `protobuf:"bytes,522,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -730,6 +736,27 @@ func (x *Spec) GetCoveredUnpackedBytes() int64 {
 		return x.CoveredUnpackedBytes
 	}
 	return 0
+}
+
+func (x *Spec) GetRequirements() []*Label {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Spec) GetResources() *DeviceRequest {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Spec) GetImageArchitecture() string {
+	if x != nil {
+		return x.ImageArchitecture
+	}
+	return ""
 }
 
 // Pipeline relates a task to the others of its group.
@@ -1461,7 +1488,9 @@ type Task struct {
 	// The run time that the planner reserves in place of spec.duration, or 0.
 	EstimatedDuration int64 `protobuf:"varint,204,opt,name=estimated_duration,json=estimatedDuration,proto3" json:"estimated_duration,omitempty"`
 	// When the instance's reservation was last extended, or 0.
-	ExtendedAt    int64 `protobuf:"varint,205,opt,name=extended_at,json=extendedAt,proto3" json:"extended_at,omitempty"`
+	ExtendedAt int64 `protobuf:"varint,205,opt,name=extended_at,json=extendedAt,proto3" json:"extended_at,omitempty"`
+	// A bit for each device of cell that the instance uses. It has no meaning unless the task is started.
+	DeviceMask    uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1871,13 @@ func (x *Task) GetEstimatedDuration() int64 {
 func (x *Task) GetExtendedAt() int64 {
 	if x != nil {
 		return x.ExtendedAt
+	}
+	return 0
+}
+
+func (x *Task) GetDeviceMask() uint64 {
+	if x != nil {
+		return x.DeviceMask
 	}
 	return 0
 }
@@ -2763,6 +2799,8 @@ type Move struct {
 	// The target reserves only the job's footprint, in which Spec.covered_unpacked_bytes holds either the archives or a version
 	// in transit. It therefore receives no version while it unpacks, and unpacks after the handoff if skips_staging is set.
 	SharesStorage bool `protobuf:"varint,151,opt,name=shares_storage,json=sharesStorage,proto3" json:"shares_storage,omitempty"`
+	// As Task.device_mask, on target.
+	DeviceMask    uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2874,6 +2912,13 @@ func (x *Move) GetSharesStorage() bool {
 	return false
 }
 
+func (x *Move) GetDeviceMask() uint64 {
+	if x != nil {
+		return x.DeviceMask
+	}
+	return 0
+}
+
 // Object is replicated data in the cells' chunk stores: the checkpoint or
 // result of the task with the same id, or an uploaded artifact.
 type Object struct {
@@ -2913,8 +2958,10 @@ type Object struct {
 	// The storage that unpacking the artifact takes: as a directory if is_directory, or else as an image.
 	// 0 if its upload did not measure that, as before version 3 of the directory.
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The architecture of an artifact that is an image, once unpacked_bytes is measured.
+	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -3064,6 +3111,13 @@ func (x *Object) GetUnpackedBytes() int64 {
 		return x.UnpackedBytes
 	}
 	return 0
+}
+
+func (x *Object) GetImageArchitecture() string {
+	if x != nil {
+		return x.ImageArchitecture
+	}
+	return ""
 }
 
 // UnsavedLogs names the only cell with the logs that an instance wrote after its last
@@ -3649,8 +3703,11 @@ type Agent struct {
 	Engine            *Engine `protobuf:"bytes,70,opt,name=engine,proto3" json:"engine,omitempty"`
 	EngineUnavailable string  `protobuf:"bytes,71,opt,name=engine_unavailable,json=engineUnavailable,proto3" json:"engine_unavailable,omitempty"`
 	// What the cell reserves for its agent besides the safety share. Zero if that share includes it. Only a report changes them.
-	OverheadPower int64 `protobuf:"varint,220,opt,name=overhead_power,json=overheadPower,proto3" json:"overhead_power,omitempty"`
-	OverheadHeat  int64 `protobuf:"varint,221,opt,name=overhead_heat,json=overheadHeat,proto3" json:"overhead_heat,omitempty"`
+	OverheadPower int64    `protobuf:"varint,220,opt,name=overhead_power,json=overheadPower,proto3" json:"overhead_power,omitempty"`
+	OverheadHeat  int64    `protobuf:"varint,221,opt,name=overhead_heat,json=overheadHeat,proto3" json:"overhead_heat,omitempty"`
+	Labels        []*Label `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty"`
+	// Nil for a cell without devices.
+	Devices       *Devices `protobuf:"bytes,521,opt,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3767,6 +3824,20 @@ func (x *Agent) GetOverheadHeat() int64 {
 		return x.OverheadHeat
 	}
 	return 0
+}
+
+func (x *Agent) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Agent) GetDevices() *Devices {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
 }
 
 // Telemetry is the last publication for a cell, without its forecast.
@@ -4592,7 +4663,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4608,8 +4679,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
-	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xb1\n" +
-	"\n" +
+	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xd7\v\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -4647,7 +4717,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\boriginal\x18R \x01(\v2\x17.umbra.ledger.AmendmentR\boriginal\x12\x1a\n" +
 	"\brevision\x18S \x01(\rR\brevision\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x125\n" +
-	"\x16covered_unpacked_bytes\x18\x97\x01 \x01(\x03R\x14coveredUnpackedBytes\x1a9\n" +
+	"\x16covered_unpacked_bytes\x18\x97\x01 \x01(\x03R\x14coveredUnpackedBytes\x128\n" +
+	"\frequirements\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\frequirements\x12:\n" +
+	"\tresources\x18\x89\x04 \x01(\v2\x1b.umbra.ledger.DeviceRequestR\tresources\x12.\n" +
+	"\x12image_architecture\x18\x8a\x04 \x01(\tR\x11imageArchitecture\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
@@ -4709,7 +4782,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x8c\x10\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xae\x10\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4771,7 +4844,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05lease\x18\xcb\x01 \x01(\v2\x13.umbra.ledger.LeaseR\x05lease\x12.\n" +
 	"\x12estimated_duration\x18\xcc\x01 \x01(\x03R\x11estimatedDuration\x12 \n" +
 	"\vextended_at\x18\xcd\x01 \x01(\x03R\n" +
-	"extendedAtB\f\n" +
+	"extendedAt\x12 \n" +
+	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
+	"deviceMaskB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -4863,7 +4938,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\x8d\x03\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xaf\x03\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -4877,7 +4952,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
 	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\x12$\n" +
 	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
-	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\"\xe7\x04\n" +
+	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
+	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
+	"deviceMask\"\x97\x05\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -4899,7 +4976,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vkeeps_state\x184 \x01(\bR\n" +
 	"keepsState\x12!\n" +
 	"\fis_directory\x18Z \x01(\bR\visDirectory\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"Y\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
+	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\"Y\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
@@ -4952,7 +5030,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc5\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xa5\x04\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -4966,7 +5044,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
 	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x12&\n" +
 	"\x0eoverhead_power\x18\xdc\x01 \x01(\x03R\roverheadPower\x12$\n" +
-	"\roverhead_heat\x18\xdd\x01 \x01(\x03R\foverheadHeatJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
+	"\roverhead_heat\x18\xdd\x01 \x01(\x03R\foverheadHeat\x12,\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x120\n" +
+	"\adevices\x18\x89\x04 \x01(\v2\x15.umbra.ledger.DevicesR\adevicesJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -5140,17 +5220,20 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
 	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
 	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
-	(*Segment)(nil),           // 48: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 49: umbra.ledger.FencedInstance
-	(Phase)(0),                // 50: umbra.ledger.Phase
-	(*Eviction)(nil),          // 51: umbra.ledger.Eviction
-	(Rank)(0),                 // 52: umbra.ledger.Rank
-	(*Lease)(nil),             // 53: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 54: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 55: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 56: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 57: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 58: umbra.v1.Output
+	(*Label)(nil),             // 48: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 49: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 50: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 51: umbra.ledger.FencedInstance
+	(Phase)(0),                // 52: umbra.ledger.Phase
+	(*Eviction)(nil),          // 53: umbra.ledger.Eviction
+	(Rank)(0),                 // 54: umbra.ledger.Rank
+	(*Lease)(nil),             // 55: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 56: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 57: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 58: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 59: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 60: umbra.v1.Output
+	(*Devices)(nil),           // 61: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -5172,68 +5255,72 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	6,  // 16: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
 	47, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	7,  // 18: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	44, // 19: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	7,  // 20: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
-	7,  // 21: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
-	0,  // 22: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 23: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 24: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	21, // 25: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	48, // 26: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	24, // 27: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	25, // 28: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	20, // 29: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	17, // 30: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 31: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	49, // 32: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	12, // 33: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	14, // 34: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	13, // 35: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 36: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	50, // 37: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	51, // 38: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	52, // 39: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	53, // 40: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	24, // 41: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 42: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	54, // 43: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	55, // 44: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	56, // 45: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 46: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 47: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	57, // 48: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 49: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 50: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	58, // 51: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	48, // 52: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	55, // 53: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 54: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 55: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 56: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 57: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 58: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 59: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 60: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 61: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 62: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 63: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 64: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 65: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 66: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 67: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 68: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 69: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	35, // 70: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 71: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	37, // 72: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 73: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	36, // 74: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 75: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	48, // 19: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	49, // 20: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	44, // 21: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	7,  // 22: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	7,  // 23: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	0,  // 24: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 25: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 26: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	21, // 27: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	50, // 28: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	24, // 29: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 30: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	20, // 31: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	17, // 32: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 33: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	51, // 34: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	12, // 35: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	14, // 36: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	13, // 37: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	21, // 38: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	52, // 39: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	53, // 40: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	54, // 41: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	55, // 42: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	24, // 43: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 44: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	56, // 45: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	57, // 46: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	58, // 47: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 48: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 49: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	59, // 50: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 51: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 52: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	60, // 53: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	50, // 54: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	57, // 55: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 56: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 57: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 58: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 59: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 60: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 61: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 62: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 63: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 64: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	37, // 65: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 66: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 67: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 68: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 69: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 70: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 71: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	48, // 72: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	61, // 73: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	35, // 74: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 75: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	37, // 76: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 77: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	36, // 78: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 79: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5241,6 +5328,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_capability_proto_init()
 	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()

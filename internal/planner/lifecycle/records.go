@@ -47,6 +47,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells
 	next.EngineFault = task.EngineFault
+	next.DeviceMask = task.DeviceMask
 	next.Recovery, next.FencedInstance = task.Recovery, task.FencedInstance
 	next.NeededBy = task.NeededBy
 	next.RequeueCount = task.RequeueCount

@@ -124,7 +124,7 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 }
 
 func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec) bool {
-	return spec.Exec == nil || agent.GetExecUnavailable() == "" && (agent.GetEngine() != nil || !ledger.HasProcessLayout(spec))
+	return ledger.MeetsRequirements(agent, spec) && (spec.Exec == nil || agent.GetExecUnavailable() == "" && (agent.GetEngine() != nil || !ledger.HasProcessLayout(spec)))
 }
 
 // RecordSensorLoss commits whether the cell's agent lacks its sensor.

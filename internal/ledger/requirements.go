@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The keys of the labels that every agent sets by itself.
+const (
+	// ArchitectureLabel has the name that OCI images use, such as amd64 or arm64.
+	ArchitectureLabel = "arch"
+	// NetworkLabel is true if the cell's jobs have the host's network, and otherwise false.
+	NetworkLabel = "network"
+)
+
+// Capabilities is a ledgerpb.Agent or a ledgerpb.CellClass, which may be a nil pointer.
+type Capabilities interface {
+	GetLabels() []*ledgerpb.Label
+	GetDevices() *ledgerpb.Devices
+}
+
+// HasRequirements reports whether MeetsRequirements can be false for spec.
+func HasRequirements(spec *ledgerpb.Spec) bool {
+	return len(spec.Requirements) > 0 || spec.Resources != nil || spec.ImageArchitecture != ""
+}
+
+// MeetsRequirements reports whether a cell has the labels, the architecture and the kind of device that spec requires.
+func MeetsRequirements(cell Capabilities, spec *ledgerpb.Spec) bool {
+	if spec.Resources != nil && spec.Resources.Kind != cell.GetDevices().GetKind() {
+		return false
+	}
+	if spec.ImageArchitecture != "" {
+		// The record of an agent has no labels until it has registered with this release.
+		if architecture, isKnown := findLabel(cell.GetLabels(), ArchitectureLabel); isKnown && architecture != spec.ImageArchitecture {
+			return false
+		}
+	}
+	for _, requirement := range spec.Requirements {
+		if value, isFound := findLabel(cell.GetLabels(), requirement.Key); !isFound || value != requirement.Value {
+			return false
+		}
+	}
+	return true
+}
+
+func findLabel(labels []*ledgerpb.Label, key string) (string, bool) {
+	index, isFound := slices.BinarySearchFunc(labels, key, func(label *ledgerpb.Label, key string) int { return cmp.Compare(label.Key, key) })
+	if !isFound {
+		return "", false
+	}
+	return labels[index].Value, true
+}
+
+// ToLabels returns the entries of values in order of key.
+func ToLabels(values map[string]string) (labels []*ledgerpb.Label) {
+	if len(values) == 0 {
+		return nil
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		labels = append(labels, &ledgerpb.Label{Key: key, Value: values[key]})
+	}
+	return labels
+}
+
+// ToLabelMap is the inverse of ToLabels.
+func ToLabelMap(labels []*ledgerpb.Label) map[string]string {
+	if len(labels) == 0 {
+		return nil
+	}
+	values := make(map[string]string, len(labels))
+	for _, label := range labels {
+		values[label.Key] = label.Value
+	}
+	return values
+}
