@@ -17,3 +17,12 @@ a child of `vfork`, which must run before its parent can stop, and a child that 
 Python's `subprocess` causes this `EINTR` without any pause, because it blocks signals around `vfork`: at full power, every wait of the same program returned it.
 
 **Test.** `TestChildExitAroundAPauseDoesNotEndAWait`.
+
+## Two further windows
+
+CI failed that test once. With eight copies on eight busy cores, it failed in 14 of 112 runs.
+
+- A freeze read a thread's children, and then its state. A thread that forked between the two reads was asleep in `waitpid`, counted as childless, and stopped before the others were traced. The freeze now repeats both reads once it traces the thread.
+- A traced child that had exited counted as stopped. Its parent gets the `SIGCHLD` only when the tracer collects the exit, which the reaper's own thread could do in the middle of a thaw. Such a child now delays the end of the freeze.
+
+With both changes, 0 of 216 runs failed, in batches that alternated with the old code. They were not measured apart. The test is unchanged.

@@ -209,11 +209,12 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if isNew {
 		return false, false
 	}
-	state := readThreadState(threadID)
-	if state == "Z" || state == "X" {
-		return true, true
+	thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
+	if thread.state == "Z" || thread.state == "X" {
+		// The parent of a traced process gets its SIGCHLD when the reaper collects the exit, which must precede the thaw.
+		return thread.threadCount > 1 || !hasTracer(threadID), true
 	}
-	return isTraced && state == "D" && f.isWaitingForVforkChild(threadID), isTraced
+	return isTraced && thread.state == "D" && f.isWaitingForVforkChild(threadID), isTraced
 }
 
 // interruptProcess stops the main thread last. Once that has stopped, the kernel gives its signals to any thread that has not.
@@ -234,7 +235,13 @@ func (f *freezer) interruptProcess(p process) {
 		case readThreadState(threadID) != "S": // An interruption does not end a fork that has begun.
 			runningThreadIDs = append(runningThreadIDs, threadID)
 		default:
-			f.interruptThreads(threadID)
+			// The thread may have forked since those reads. Once it is traced, its new children start stopped.
+			f.traceThread(threadID)
+			if readThreadState(threadID) == "S" && len(listChildren(threadID)) == 0 {
+				f.interruptThreads(threadID)
+			} else {
+				parentThreadIDs = append(parentThreadIDs, threadID)
+			}
 		}
 	}
 	f.interruptThreads(slices.Concat(runningThreadIDs, parentThreadIDs, []int{processID})...)
