@@ -187,6 +187,7 @@ func (s *State) install(change *Change) {
 		}
 	}
 	for _, setting := range change.Settings {
+		s.indexLinkPlan(setting)
 		if setting.New != nil {
 			s.settings.Set(setting.New.Key, setting.New)
 		} else if setting.Old != nil {

@@ -42,6 +42,8 @@ type State struct {
 	quotas       map[string]*ledgerpb.Quota
 	settings     btree.Map[string, *ledgerpb.Setting]
 	policy       *ledgerpb.Policy
+	// linkPlans holds the decoded settings with LinkPlanKeyPrefix, by platform.
+	linkPlans map[string]*ledgerpb.LinkPlan
 	// heldQuotas has the tenants with a live task or an artifact.
 	heldQuotas hashindex.Names[QuotaAmount]
 
@@ -66,6 +68,7 @@ func NewState() *State {
 		logObjectIDs:      map[string]IDSet{},
 		quotas:            map[string]*ledgerpb.Quota{},
 		policy:            &ledgerpb.Policy{},
+		linkPlans:         map[string]*ledgerpb.LinkPlan{},
 		durableCellCounts: map[string]int{},
 	}
 }
