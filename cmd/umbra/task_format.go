@@ -97,6 +97,8 @@ func describeChange(change *umbrav1.Change) string {
 		return fmt.Sprintf("runs at down to %s of the requested %s", units.FormatWatts(change.Granted), units.FormatWatts(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION:
 		return "is suspended for " + formatSeconds(change.Granted) + " in total"
+	case umbrav1.ChangeKind_CHANGE_KIND_LATER_START:
+		return "starts within " + formatSeconds(change.Granted) + ", also out of contact"
 	case umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL:
 		return fmt.Sprintf("checkpoints every %s, not every %s", formatSeconds(change.Granted), formatSeconds(change.Requested))
 	}

@@ -30,7 +30,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkPhase(old, task)); err != nil {
+	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkPhase(old, task)); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {

@@ -63,7 +63,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	cell.isFillOwed = false
 	cost, sequence := p.committer.GetCost(), p.state.Sequence()
-	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell) {
+	if !p.speedUpTasks(now, cell) || !p.fillCellFrom(now, now, cell) || !p.fillGap(now, cell) {
 		return false
 	}
 	p.renewCellLeases(now, cell)
@@ -83,6 +83,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 		}
 	}
 	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.trend.FindNextChange(now))
+	next = min(next, p.findGapFillTime(now, cell))
 	if cell.isFillOwed {
 		next = min(next, cell.nextFillAt)
 	}

@@ -41,9 +41,10 @@ func (c *queueCursor) advanceWaiter() {
 // fill gives the free load of one cell to waiters.
 type fill struct {
 	planner *Planner
-	now     int64
-	cell    *cellEntry
-	// free is the load that is free now, less headroom.
+	// The waiters begin at start, which is after now only for a gap.
+	now, start int64
+	cell       *cellEntry
+	// free is the load that is free at start, less headroom.
 	free, headroom timeline.Load
 	// pinnedSizes and sharedSizes are the size classes of the platform's and the fleet's queues that free reaches.
 	pinnedSizes, sharedSizes uint64
@@ -53,15 +54,15 @@ type fill struct {
 	hasSkipped bool
 }
 
-// fillCell starts waiters on the cell while they fit, row by row of the queues: first the urgent ones, and then any.
+// fillCellFrom starts waiters on the cell while they fit, row by row of the queues: first the urgent ones, and then any.
 // It examines a bounded number of waiters beyond those that it starts or demotes.
 // It returns false if it has stopped at maxChangesPerPass.
-func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
+func (p *Planner) fillCellFrom(now, start int64, cell *cellEntry) bool {
 	shared, pinned := &p.fleet.all.queues, &cell.platform.queues
 	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
 		return true
 	}
-	f := fill{planner: p, now: now, cell: cell, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
+	f := fill{planner: p, now: now, start: start, cell: cell, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
 	f.updateFreeLoad()
 	if f.pinnedSizes|f.sharedSizes == 0 {
 		return true
@@ -95,7 +96,7 @@ func (f *fill) fillFromRows() bool {
 }
 
 func (f *fill) updateFreeLoad() {
-	f.free = f.cell.Timeline.At(f.now).Free().Minus(f.headroom)
+	f.free = f.cell.Timeline.At(f.start).Free().Minus(f.headroom)
 	f.pinnedSizes = f.cell.platform.queues.findFittingSizes(f.free)
 	f.sharedSizes = f.planner.fleet.all.queues.findFittingSizes(f.free)
 }
@@ -104,7 +105,11 @@ func (f *fill) updateFreeLoad() {
 func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int, sizes uint64) []queueCursor {
 	for mask := queues.occupied[row] & sizes; mask != 0; mask &= mask - 1 {
 		list := &queues.rows[row][bits.TrailingZeros64(mask)]
-		if cursor := (queueCursor{list: list, waiter: list.first.waiter, entry: list.first}); f.seekFittingWaiter(&cursor) {
+		first := list.findFirstFrom(f.now, f.start)
+		if first == nil {
+			continue
+		}
+		if cursor := (queueCursor{list: list, waiter: first.waiter, entry: first}); f.seekFittingWaiter(&cursor) {
 			cursors = append(cursors, cursor)
 		}
 	}
@@ -170,7 +175,7 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			}
 			continue
 		}
-		cursor.score = w.rank - f.now
+		cursor.score = w.rank - f.start
 		if cursor.score > 0 {
 			cursor.score = timeline.MulDiv(cursor.score, 1<<20, w.power)
 		}
@@ -189,7 +194,7 @@ func (f *fill) offerLoad(w *waiter) bool {
 	task := p.state.Task(w.id)
 	if target := p.findDemotion(task, w); target > w.tier {
 		p.setTier(w, task, target, w.isSelected)
-	} else if level := w.tier; p.startWaiter(f.now, task, f.cell) {
+	} else if level := w.tier; p.startWaiter(f.now, f.start, task, f.cell) {
 		p.fleet.countStart(f.now, level, w, f.cell)
 		f.updateFreeLoad()
 	} else {
@@ -203,7 +208,7 @@ func (f *fill) offerLoad(w *waiter) bool {
 func (f *fill) canFinish(w *waiter) bool {
 	demand := timeline.Demand{
 		Load: timeline.Load{Power: w.power, Heat: w.heat}, MinPower: w.minPower, Work: max(1, w.work),
-		Start: f.now, LatestStart: f.now, End: w.end, MinRun: int64(w.minRun), Headroom: f.headroom,
+		Start: f.start, LatestStart: f.start, End: w.end, MinRun: int64(w.minRun), Headroom: f.headroom,
 	}
 	demand.Headroom.Heat += f.cell.getTransferHeadroom(w.heat)
 	profile, found := f.cell.Timeline.Fit(&demand, f.planner.scratch.profile)
@@ -222,16 +227,16 @@ func (p *Planner) findDemotion(task *ledgerpb.Task, w *waiter) tier {
 	return w.tier
 }
 
-// startWaiter starts a pending task on the cell if it can run there now, and reports whether it has.
-func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
+// startWaiter starts a pending task on the cell if it can run there from start on, and reports whether it has.
+func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEntry) bool {
 	if ledger.IsStarted(old) {
-		return p.pullTask(now, old, cell)
+		return start == now && p.pullTask(now, old, cell)
 	}
 	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.fleet.isHeldFromTask(now, old, cell) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
-	demand.LatestStart = now
+	demand.Start, demand.LatestStart = max(demand.Start, start), start
 	if ledger.HasAdvanceReservation(old) {
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
 	}
@@ -239,11 +244,11 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if !found {
 		return false
 	}
-	if _, isBlocked := p.checkHost(old, cell); isBlocked {
+	if _, isBlocked := p.checkHost(old, cell); isBlocked || start > now && !p.canDispatch(now, old, cell, start) {
 		return false
 	}
 	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
-	if ledger.HasAdvanceReservation(old) && (profile[0].Start > now || preemption.FindSaveEnd(p, now, old, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
+	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || preemption.FindSaveEnd(p, now, old, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -80,6 +80,7 @@ type cellEntry struct {
 	name          string
 	validUntil    int64
 	isSchedulable bool
+	gapFill       gapFill
 	isCordoned    bool
 	positions     placement.Positions
 	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.

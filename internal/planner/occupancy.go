@@ -84,7 +84,11 @@ func (p *Planner) relocateStorageReservations(now int64, cell *cellEntry) {
 
 // checkVacancy returns what is still occupied of the footprint of a task whose advance reservation is due.
 func (p *Planner) checkVacancy(now int64, task *ledgerpb.Task) (lifecycle.Cause, bool) {
-	cell := p.fleet.cells.Get(task.Cell)
+	return p.checkVacancyOf(now, task, p.fleet.cells.Get(task.Cell))
+}
+
+// checkVacancyOf is checkVacancy for a window on cell.
+func (p *Planner) checkVacancyOf(now int64, task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cause, bool) {
 	if isAwaitingSlot(cell.Cell) {
 		return lifecycle.ToCause(timeline.Shortfall{Resource: timeline.Slots, Requested: 1})
 	}

@@ -234,7 +234,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 	task.Cell, task.Reservation = cell.name, lifecycle.ToSegments(profile)
 	p.replicas.PlanSaves(task, cell.Cell)
 	task.StorageCells, task.Eviction = nil, nil
-	if lifecycle.IsImmediate(now, profile[0].Start) {
+	if lifecycle.IsImmediate(now, profile[0].Start) || p.canDispatch(now, task, cell, profile[0].Start) {
 		p.startInstance(now, task, cell)
 	} else {
 		p.replicas.ReserveStorage(now, task, nil)
@@ -247,6 +247,7 @@ func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry)
 	task.WorkTime = start + min(p.replicas.EstimateStagingTime(task, cell.Cell), max(0, task.Spec.Deadline-start))
 	task.Status = ledgerpb.Status_STATUS_STARTED
 	task.Epoch = p.state.GetNextEpoch(task)
+	p.addDispatch(now, task, cell, start)
 	if task.StartedAt == 0 {
 		task.StartedAt = start
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
@@ -153,6 +154,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.reconcileTransaction(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
+	gaps.CompleteTransaction(p.state, transaction)
 	p.replicas.CompleteTransaction(transaction)
 	for _, task := range transaction.Tasks {
 		task.Phase = ledger.ComputePhase(task)

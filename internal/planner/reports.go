@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
@@ -30,6 +31,9 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	}
 	task := lifecycle.CopyTask(old)
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
+	if task.WorkDone > ledger.GetResumePoint(task).GetWorkDone() {
+		gaps.RecordStart(task, task.WorkTime, task.WorkDone/task.Spec.Power)
+	}
 	if task.Lease != nil && !ledger.IsOverrunning(task) {
 		return commit.EmptyResult // The report predates the lease.
 	}
@@ -52,7 +56,8 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if task.ExtraWork > old.ExtraWork && !p.limitExtension(task, task.WorkDone/task.Spec.Power) {
 		return p.suspendForQuota(now, task)
 	}
-	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
+	isAhead := ledger.GetDispatch(task) != nil && task.WorkDone > ledger.EstimateWorkDone(old, task.WorkTime)
+	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork && !isAhead {
 		return commit.EmptyResult
 	}
 	if lifecycle.ComputeUncoveredWork(task) > 0 && mayExtendReservation(task) {
@@ -88,6 +93,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		task.Usage = report.Usage
 	}
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
+	gaps.RecordStart(task, min(now, cmp.Or(report.ExitedAt, now)), task.WorkDone/task.Spec.Power)
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
 	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && p.planRestart(now, task, report)

@@ -411,23 +411,26 @@ type ChangeKind int32
 
 const (
 	ChangeKind_CHANGE_KIND_UNSPECIFIED                ChangeKind = 0
-	ChangeKind_CHANGE_KIND_REDUCED_POWER              ChangeKind = 1 // watts; granted is the lowest planned draw
-	ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION         ChangeKind = 2 // seconds of suspension
-	ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL ChangeKind = 3 // seconds
+	ChangeKind_CHANGE_KIND_REDUCED_POWER              ChangeKind = 1   // watts; granted is the lowest planned draw
+	ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION         ChangeKind = 2   // seconds of suspension
+	ChangeKind_CHANGE_KIND_LATER_START                ChangeKind = 420 // seconds until a start out of contact, which spare power may bring forward
+	ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL ChangeKind = 3   // seconds
 )
 
 // Enum value maps for ChangeKind.
 var (
 	ChangeKind_name = map[int32]string{
-		0: "CHANGE_KIND_UNSPECIFIED",
-		1: "CHANGE_KIND_REDUCED_POWER",
-		2: "CHANGE_KIND_PLANNED_SUSPENSION",
-		3: "CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL",
+		0:   "CHANGE_KIND_UNSPECIFIED",
+		1:   "CHANGE_KIND_REDUCED_POWER",
+		2:   "CHANGE_KIND_PLANNED_SUSPENSION",
+		420: "CHANGE_KIND_LATER_START",
+		3:   "CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED":                0,
 		"CHANGE_KIND_REDUCED_POWER":              1,
 		"CHANGE_KIND_PLANNED_SUSPENSION":         2,
+		"CHANGE_KIND_LATER_START":                420,
 		"CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL": 3,
 	}
 )
@@ -2374,12 +2377,13 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x12RESOURCE_BANDWIDTH\x10\x05\x12\x11\n" +
 	"\rRESOURCE_TIME\x10\x06\x12\x16\n" +
 	"\x12RESOURCE_JOB_SLOTS\x10\a\x12\x13\n" +
-	"\x0fRESOURCE_ENERGY\x10\b*\x98\x01\n" +
+	"\x0fRESOURCE_ENERGY\x10\b*\xb6\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CHANGE_KIND_REDUCED_POWER\x10\x01\x12\"\n" +
-	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12*\n" +
+	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12\x1c\n" +
+	"\x17CHANGE_KIND_LATER_START\x10\xa4\x03\x12*\n" +
 	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03*\x8b\x01\n" +
 	"\x0eCheckpointMode\x12\x1f\n" +
 	"\x1bCHECKPOINT_MODE_UNSPECIFIED\x10\x00\x12\x1c\n" +

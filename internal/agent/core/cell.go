@@ -78,6 +78,7 @@ type Cell struct {
 	moveCount, twiceCrossingCount int
 
 	budget        budget
+	backfill      backfill
 	sensor        sensorStatus
 	recordedAgent *ledgerpb.Agent
 	disk          diskWatchdog
@@ -141,7 +142,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.wakeJobs()
 	}
 	if update.Record != nil {
-		c.recordedAgent = update.Record.Agent
+		c.recordedAgent, c.backfill.record = update.Record.Agent, update.Record
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
 		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
@@ -237,6 +238,7 @@ func (c *Cell) Advance(now int64) {
 		}
 	}
 	c.beginNextCopy()
+	backfillAt := c.advanceBackfill()
 	c.enforceLimits()
 	for _, j := range c.visitedJobs {
 		j.isVisited = false
@@ -246,7 +248,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
+	wakeAt := min(backfillAt, c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

@@ -42,6 +42,9 @@ type job struct {
 	// isUnpackingArrival is set while operation unpacks inputs in the storage of a version in transit; see AdmitArrivalUnpacking.
 	isUnpackingArrival bool
 
+	// earlyEpoch is the last epoch that backfill has started before its reservation.
+	earlyEpoch uint64
+
 	// hasUnsavedLogs is set if those directories hold logs that no result has committed.
 	hasUnsavedLogs bool
 
@@ -59,6 +62,8 @@ type instance struct {
 	// demand is what the profile grants now, and granted is what the sensed limits leave of it.
 	demand, granted load
 	isSuspended     bool
+	// hasBackfill is set while demand includes a lease of spare power, and hasUnreportedWork until the planner is told of such work.
+	hasBackfill, hasUnreportedWork bool
 	// workDone is the total work at workTime.
 	workDone, workTime int64
 	// progressAt is the earliest time of the next progress report.
@@ -233,6 +238,8 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case ledger.IsEvicted(j.task):
 	case ledger.IsCollecting(j.task):
 		c.reportMissingResult(j)
+	case c.isOwner(j) && !c.isStartDue(j):
+		c.stageInputs(j)
 	case c.isOwner(j):
 		restored := ledger.GetResumePoint(j.task)
 		j.instance = instance{

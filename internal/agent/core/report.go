@@ -165,7 +165,7 @@ func (c *Cell) scheduleWorkWake(j *job) {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{
 			Instance: j.getInstance(), WorkDone: j.workDone, Time: c.getLedgerTime(),
 		}}})
-		j.progressSentAt, j.progressAt = c.now, c.now+progressInterval
+		j.progressSentAt, j.progressAt, j.hasUnreportedWork = c.now, c.now+progressInterval, false
 		j.wakeBy(j.progressAt)
 	}
 }
@@ -186,8 +186,8 @@ func (c *Cell) computeProgressTime(j *job) int64 {
 // needsProgressReport reports whether the reservation is too short and the
 // planner does not know it, or not by how much.
 func (c *Cell) needsProgressReport(j *job, remainingWork int64) bool {
-	if remainingWork <= 0 {
-		return true // An exec job overruns.
+	if remainingWork <= 0 || j.hasUnreportedWork {
+		return true // An exec job overruns, or backfill has put the job ahead.
 	}
 	ledgerTime := c.getLedgerTime()
 	shortfall := remainingWork - ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never)

@@ -31,6 +31,8 @@ type agent struct {
 	startedAt time.Duration
 	wakeAt    int64
 	draw      core.Draw
+	// clockOffset is that of the last session.
+	clockOffset int64
 
 	jobs      map[uint64]*job
 	cancelled map[*core.Operation]bool
@@ -181,7 +183,8 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 	}
 	a.session.lastMessageAt, a.session.unansweredTarget = a.fleet.Now(), nil
 	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
-	a.core.SetClockOffset(a.session.clockOffset)
+	a.clockOffset = a.session.clockOffset
+	a.core.SetClockOffset(a.clockOffset)
 	a.session.echoedTime = response.LedgerTime
 	if response.RoundTrip != 0 {
 		a.roundTrip.AddSample(int64(response.RoundTrip))
@@ -226,6 +229,7 @@ func (a *agent) SetDraw(draw core.Draw) { a.draw = draw }
 // RecordEvent implements core.Effects.
 func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
 	a.fleet.Logf("%s: %s epoch %d: %v", a.cell.name, event.RequestId, event.Epoch, event.Kind)
+	a.checkDispatchedStart(event)
 }
 
 // SaveExit implements core.Effects. A crash may precede the write.

@@ -132,6 +132,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "slow ground link", inject: onCell((*cell).injectSlowGroundLink), isOnCells: true},
 		{name: "slow crosslink", inject: onCell((*cell).injectSlowCrosslink), isOnCells: true},
 		{name: "ground gap", inject: onCell((*cell).injectGroundGap), isOnCells: true},
+		{name: "announced gap", inject: onCell((*cell).injectAnnouncedGap), isOnCells: true},
 		{name: "crosslink gap", inject: onCell((*cell).injectCrosslinkGap), isOnCells: true},
 		{name: "cell disk full", inject: onCell((*cell).injectFullDisk), isOnCells: true},
 		{name: "cell disk stall", inject: onCell((*cell).injectDiskStall), isOnCells: true},

@@ -1461,7 +1461,9 @@ type Task struct {
 	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Read it with ledger.GetFencedInstance.
 	FencedInstance *FencedInstance `protobuf:"bytes,300,opt,name=fenced_instance,json=fencedInstance,proto3" json:"fenced_instance,omitempty"`
-	Usage          *Usage          `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Read it with ledger.GetDispatch.
+	Dispatch *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
+	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// What a save would store by the last measurement of an agent, with a margin; 0 before the first. See ledger.EstimateStateBytes.
 	MeasuredStateBytes int64    `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
 	Verdict            *Verdict `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1745,6 +1747,13 @@ func (x *Task) GetRecovery() *Recovery {
 func (x *Task) GetFencedInstance() *FencedInstance {
 	if x != nil {
 		return x.FencedInstance
+	}
+	return nil
+}
+
+func (x *Task) GetDispatch() *Dispatch {
+	if x != nil {
+		return x.Dispatch
 	}
 	return nil
 }
@@ -4663,7 +4672,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4782,7 +4791,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xae\x10\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xe3\x10\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4824,7 +4833,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
 	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12F\n" +
-	"\x0ffenced_instance\x18\xac\x02 \x01(\v2\x1c.umbra.ledger.FencedInstanceR\x0efencedInstance\x12)\n" +
+	"\x0ffenced_instance\x18\xac\x02 \x01(\v2\x1c.umbra.ledger.FencedInstanceR\x0efencedInstance\x123\n" +
+	"\bdispatch\x18\xa4\x03 \x01(\v2\x16.umbra.ledger.DispatchR\bdispatch\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
@@ -5224,16 +5234,17 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*DeviceRequest)(nil),     // 49: umbra.ledger.DeviceRequest
 	(*Segment)(nil),           // 50: umbra.ledger.Segment
 	(*FencedInstance)(nil),    // 51: umbra.ledger.FencedInstance
-	(Phase)(0),                // 52: umbra.ledger.Phase
-	(*Eviction)(nil),          // 53: umbra.ledger.Eviction
-	(Rank)(0),                 // 54: umbra.ledger.Rank
-	(*Lease)(nil),             // 55: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 56: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 57: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 58: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 59: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 60: umbra.v1.Output
-	(*Devices)(nil),           // 61: umbra.ledger.Devices
+	(*Dispatch)(nil),          // 52: umbra.ledger.Dispatch
+	(Phase)(0),                // 53: umbra.ledger.Phase
+	(*Eviction)(nil),          // 54: umbra.ledger.Eviction
+	(Rank)(0),                 // 55: umbra.ledger.Rank
+	(*Lease)(nil),             // 56: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 57: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 58: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 59: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 60: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 61: umbra.v1.Output
+	(*Devices)(nil),           // 62: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -5271,56 +5282,57 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	17, // 32: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
 	16, // 33: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
 	51, // 34: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	12, // 35: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	14, // 36: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	13, // 37: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 38: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	52, // 39: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	53, // 40: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	54, // 41: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	55, // 42: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	24, // 43: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 44: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	56, // 45: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	57, // 46: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	58, // 47: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 48: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 49: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	59, // 50: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 51: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 52: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	60, // 53: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	50, // 54: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	57, // 55: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 56: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 57: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 58: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 59: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 60: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 61: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 62: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 63: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 64: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 65: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 66: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 67: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 68: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 69: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 70: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 71: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	48, // 72: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	61, // 73: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	35, // 74: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 75: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	37, // 76: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 77: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	36, // 78: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 79: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	52, // 35: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	12, // 36: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	14, // 37: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	13, // 38: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	21, // 39: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	53, // 40: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	54, // 41: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	55, // 42: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	56, // 43: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	24, // 44: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 45: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	57, // 46: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	58, // 47: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	59, // 48: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 49: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 50: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	60, // 51: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 52: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 53: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	61, // 54: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	50, // 55: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	58, // 56: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 57: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 58: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 59: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 60: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 61: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 62: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 63: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 64: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 65: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	37, // 66: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 67: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 68: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 69: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 70: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 71: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 72: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	48, // 73: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	62, // 74: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	35, // 75: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 76: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	37, // 77: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 78: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	36, // 79: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 80: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5329,6 +5341,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 		return
 	}
 	file_ledger_ledgerpb_capability_proto_init()
+	file_ledger_ledgerpb_dispatch_proto_init()
 	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()

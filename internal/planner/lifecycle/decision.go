@@ -98,7 +98,12 @@ func AddDecision(now int64, task *ledgerpb.Task, outcome umbrav1.Outcome, cause 
 func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	spec := task.Spec
 	lowestPower, suspendedTime, previousEnd := spec.Power, int64(0), ledger.GetProfile(task)[0].Start
-	if ledger.IsStarted(task) && previousEnd > now+StartLead {
+	var changes []*ledgerpb.DecisionChange
+	if delay := previousEnd - max(now, spec.EarliestStart); ledger.AwaitsStart(task, now) {
+		if delay > StartLead {
+			changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_LATER_START, Granted: delay})
+		}
+	} else if ledger.IsStarted(task) && previousEnd > now+StartLead {
 		previousEnd = now
 	}
 	for _, segment := range ledger.GetProfile(task) {
@@ -108,7 +113,6 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 		}
 		previousEnd = segment.End
 	}
-	var changes []*ledgerpb.DecisionChange
 	if lowestPower < spec.Power {
 		changes = append(changes, &ledgerpb.DecisionChange{
 			Kind: umbrav1.ChangeKind_CHANGE_KIND_REDUCED_POWER, Requested: spec.Power, Granted: lowestPower,

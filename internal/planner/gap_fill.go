@@ -1,0 +1,116 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// gapFillCount is how often a cell is filled while its horizon is open, for the tasks that arrive meanwhile.
+const gapFillCount = 8
+
+// gapFill is a cell's progress in filling its timeline for a gap.
+type gapFill struct {
+	// position is the time up to which the pass in progress has filled the cell, or 0 between passes.
+	position int64
+	// nextPassAt is when the next pass begins.
+	nextPassAt int64
+}
+
+func (p *Planner) findHorizon(now int64, cell *cellEntry) gaps.Horizon {
+	return gaps.FindHorizon(p.state, cell.Record.Platform, now)
+}
+
+// findGapFillTime returns when fillGap next has work on the cell, or Never.
+func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
+	horizon := p.findHorizon(now, cell)
+	if next := max(horizon.OpensAt, cell.gapFill.nextPassAt); now < next && next < horizon.ClosesAt {
+		return next
+	}
+	if _, gapEnd, hasGap := p.state.GetNextGap(cell.Record.Platform, now); hasGap {
+		return gapEnd
+	}
+	return Never
+}
+
+// fillGap dispatches the cell's reserved windows, and then waiters into the load that is free until its next contact.
+// It returns false if it must continue in the next Tick.
+func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
+	horizon, progress := p.findHorizon(now, cell), &cell.gapFill
+	if !horizon.IsOpen(now) || now < progress.nextPassAt || cell.isCordoned {
+		progress.position = 0
+		return true
+	}
+	if progress.position == 0 {
+		p.dispatchCellTasks(now, cell)
+	}
+	for progress.position = max(now, progress.position); ; {
+		steps := cell.Timeline.Steps(progress.position)
+		if len(steps) < 2 || steps[1].Start >= horizon.End {
+			break
+		}
+		start := steps[1].Start
+		if p.committer.AddCost(1); !p.committer.IsWithinCostLimit() || !p.fillCellFrom(now, start, cell) {
+			return false
+		}
+		progress.position = start
+	}
+	*progress = gapFill{nextPassAt: now + (horizon.ClosesAt-horizon.OpensAt)/gapFillCount}
+	return true
+}
+
+// dispatchCellTasks gives a dispatch to each instance on the cell, and an instance to each window that its horizon covers.
+func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
+	for old := range p.state.RereadTasks(cell.Tasks()) {
+		switch {
+		case old.Cell != cell.name:
+		case old.Phase == ledger.PhaseActive && ledger.GetDispatch(old) == nil:
+			task := lifecycle.CopyTask(old)
+			task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: min(now, task.StartedAt)}
+			_ = p.committer.CommitTasks(now, task)
+		case ledger.HasAdvanceReservation(old) && p.canDispatch(now, old, cell, old.Reservation[0].Start):
+			if _, isBlocked := p.checkStart(old); !isBlocked {
+				task := lifecycle.CopyTask(old)
+				p.startInstance(now, task, cell)
+				if !ledger.IsAccepting(task.Decision.Outcome) {
+					lifecycle.DecideTask(now, task, lifecycle.GetCause(old))
+				}
+				_ = p.committer.CommitTasks(now, task)
+			}
+		}
+	}
+}
+
+// canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint at once.
+func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) bool {
+	if !p.findHorizon(now, cell).Covers(now, start) || p.state.MayAdoptData(task) {
+		return false
+	}
+	_, isOccupied := p.checkVacancyOf(now, task, cell)
+	return !isOccupied && p.computeFootprint(task, cell).FitsIn(cell.GetVacancy())
+}
+
+// addDispatch completes task, the new record of an instance that begins at start, if its cell has a gap ahead.
+func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) {
+	if !p.findHorizon(now, cell).HasGap() {
+		return
+	}
+	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start}
+	if !lifecycle.IsImmediate(now, start) {
+		// The inputs are staged meanwhile, and free load may pull the start forward.
+		task.WorkTime = now
+	}
+}
+
+// findFirstFrom returns the first entry of the list whose task may still start at start, or nil. A fill for the present takes any.
+func (l *waiterList) findFirstFrom(now, start int64) *listEntry {
+	first := l.first
+	if start > now {
+		l.runs.Descend(start-1, func(_ int64, run *listRun) bool {
+			first = run.last.next
+			return false
+		})
+	}
+	return first
+}

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newShardBeforeGap returns one cell that is out of contact from 20 s to 120 s.
+func newShardBeforeGap(t *testing.T) *testShard {
+	t.Parallel()
+	s := newTestShard(t, 1, 1)
+	plan := &pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 120*second, BitsPerSecond: 1e9}}}
+	transaction := s.planner.committer.NewTransaction(s.now)
+	transaction.Settings = []*pb.Setting{ledger.NewLinkPlanSetting(plan)}
+	transaction.Settings[0].Revision = transaction.Sequence
+	expectEqual(t, "error", s.planner.committer.Commit(transaction), nil)
+	return s
+}
+
+func TestGapIsFilledShortlyBeforeItBegins(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submitMany("job", 300, 800, 30*second, hour, asBatch)
+	cell := s.state.Cell("p0-c0")
+	s.advance(14 * second)
+	expectEqual(t, "instances before the horizon opens", cell.JobCount, 2)
+	s.advance(5 * second)
+	// Two jobs fit at a time, from 0, 30, 60, 90 and 120 s.
+	expectEqual(t, "instances at the gap", cell.JobCount, 10)
+	for task := range cell.StartedTasks {
+		if ledger.AwaitsStart(task, s.now) {
+			expectEqual(t, "change", task.Decision.Changes[0].Kind, umbrav1.ChangeKind_CHANGE_KIND_LATER_START)
+		}
+		expectEqual(t, fmt.Sprint(task.RequestId, " may backfill"), ledger.MayBackfill(task), true)
+	}
+}
+
+func TestReservedWindowSurvivesAGap(t *testing.T) {
+	s := newShardBeforeGap(t)
+	start := s.now + 50*second
+	s.submit("reserved", 500, 10*second, 70*second, func(spec *pb.Spec) { spec.EarliestStart = start })
+	s.advance(20 * second)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(100 * second)
+
+	task := s.tasks["reserved"]
+	expectEqual(t, "decision version", task.Decision.Version, 1)
+	s.execute(newExitCommand(task, &pb.ExitReport{WorkDone: ledger.ComputeTotalWork(task), ExitedAt: start + 10*second}))
+	s.expectStatus("reserved", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "started_at", s.tasks["reserved"].StartedAt, start)
+	expectEqual(t, "finished_at", s.tasks["reserved"].FinishedAt, start+10*second)
+}
+
+func TestDispatchedJobStartsEarlyOnFreedPower(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.advance(16 * second)
+	s.submit("first", 1500, 30*second, hour)
+	expectEqual(t, "awaits its start", ledger.AwaitsStart(s.submit("second", 1500, 30*second, hour), s.now), true)
+	s.submit("third", 1500, 30*second, hour)
+
+	s.cancel("third")
+	s.cancel("first")
+
+	expectEqual(t, "started_at of the cancelled task", s.tasks["third"].StartedAt, 0)
+	expectEqual(t, "start", s.tasks["second"].Dispatch.Start, s.now)
+	expectEqual(t, "started_at", s.tasks["second"].StartedAt, s.now)
+}
+
+func TestLateCriticalTaskDisplacesDispatchedJobs(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submitMany("job", 20, 800, 30*second, hour, asBatch)
+	s.advance(19 * second)
+
+	task := s.submit("critical", 1500, 40*second, 60*second, asCritical)
+
+	expectEqual(t, "outcome", task.Decision.Outcome, umbrav1.Outcome_OUTCOME_ACCEPTED)
+	expectEqual(t, "status", task.Status, pb.Status_STATUS_STARTED)
+}
+
+func TestDispatchedJobsFitInMemoryTogether(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submitMany("job", 20, 800, 30*second, hour, func(spec *pb.Spec) { spec.MemoryBytes = 1 << 28 })
+	s.advance(19 * second)
+	expectEqual(t, "instances", s.state.Cell("p0-c0").JobCount, 4)
+}

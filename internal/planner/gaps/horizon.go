@@ -1,0 +1,43 @@
+// Package gaps decides what is committed ahead for a platform that will be out of contact.
+package gaps
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Times are milliseconds. journal/dispatch.md measures leadDivisor.
+const (
+	// A platform is filled for a gap from 1/leadDivisor of that gap's length before it, and at least minLead.
+	// Until then, a late critical task displaces nothing. From then on, the inputs are staged.
+	leadDivisor = 20
+	minLead     = 3_000
+	// deliveryMargin before a gap, a schedule may no longer reach its cell.
+	deliveryMargin = 500
+	// reconnectionTime after a gap, a cell may still lack its session.
+	reconnectionTime = 2_000
+	// maxLength bounds the part of a gap that is filled. It is four orbits of 90 minutes.
+	maxLength = 6 * 3_600_000
+)
+
+// Horizon describes the dispatch for one gap. During [OpensAt, ClosesAt), jobs that start before End get their epochs.
+type Horizon struct{ OpensAt, ClosesAt, End int64 }
+
+// FindHorizon returns the horizon of the platform's present or next gap. All its times are timeline.Forever if there is none.
+func FindHorizon(state *ledger.State, platform string, now int64) Horizon {
+	start, end, hasGap := state.GetNextGap(platform, now)
+	if !hasGap || end == timeline.Forever { // No result would return from a gap without an end.
+		return Horizon{timeline.Forever, timeline.Forever, timeline.Forever}
+	}
+	length := min(end-start, maxLength)
+	return Horizon{OpensAt: start - max(minLead, length/leadDivisor), ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime}
+}
+
+// HasGap reports whether the platform has a gap ahead.
+func (h Horizon) HasGap() bool { return h.End != timeline.Forever }
+
+// IsOpen reports whether jobs are dispatched at now.
+func (h Horizon) IsOpen(now int64) bool { return h.OpensAt <= now && now < h.ClosesAt }
+
+// Covers reports whether a job that begins at start is dispatched at now.
+func (h Horizon) Covers(now, start int64) bool { return h.IsOpen(now) && start < h.End }
