@@ -46,6 +46,7 @@ type Options struct {
 // implements grpc.ClientConnInterface, so any generated client can wrap it.
 type Client struct {
 	Tasks     umbrav1.TaskServiceClient
+	Platforms umbrav1.PlatformServiceClient
 	Fleet     umbrav1.FleetServiceClient
 	Telemetry umbrav1.TelemetryServiceClient
 	Cluster   umbrav1.ClusterServiceClient
@@ -96,6 +97,7 @@ func (c *Config) LoadTLS() (*tls.Config, error) {
 func (c *Client) WithToken(token string) *Client {
 	derived := &Client{pool: c.pool, token: NewTokenOption(token), tokenRoutes: &tokenRoutes{}, retryTimeout: c.retryTimeout}
 	derived.Tasks = umbrav1.NewTaskServiceClient(derived)
+	derived.Platforms = umbrav1.NewPlatformServiceClient(derived)
 	derived.Fleet = umbrav1.NewFleetServiceClient(derived)
 	derived.Telemetry = umbrav1.NewTelemetryServiceClient(derived)
 	derived.Cluster = umbrav1.NewClusterServiceClient(derived)

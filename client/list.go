@@ -58,6 +58,14 @@ type fetchedPage[T any] struct {
 	err           error
 }
 
+// ListPlatforms yields the platforms with their capabilities, in order of name.
+func (c *Client) ListPlatforms(ctx context.Context) iter.Seq2[*umbrav1.Platform, error] {
+	return iteratePages(ctx, func(ctx context.Context, pageToken string) ([]*umbrav1.Platform, string, error) {
+		response, err := c.Platforms.ListPlatforms(ctx, &umbrav1.ListPlatformsRequest{PageToken: pageToken})
+		return response.GetPlatforms(), response.GetNextPageToken(), err
+	})
+}
+
 // iteratePages fetches each page while the caller consumes the one before.
 func iteratePages[T any](ctx context.Context, fetchPage func(ctx context.Context, pageToken string) (items []*T, nextPageToken string, err error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {

@@ -55,6 +55,7 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.execConfig.DisableCgroups, "disable-cgroups", false, "create no cgroups, and poll the limits of jobs")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
 	flags.BoolVar(&options.isProcessModeDisabled, "disable-process-mode", false, "run no job in process mode, even if runsc is on the PATH")
+	applyCapabilities := addCapabilityFlags(command, &options)
 	addLogLevelFlag(command, &options.logLevel)
 	flags.IntVar(&config.CellsPerSession, "cells-per-session", 0, "open a connection for every `count` cells, to load the servers as smaller processes would")
 	flags.BoolFunc("session-per-cell", "the same as --cells-per-session 1", func(value string) error {
@@ -69,6 +70,9 @@ func newAgentCommand() *cobra.Command {
 		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {
 			return newUsageError("--credentials-dir, --data-dir and --hardware are required")
 		}
+		if err := applyCapabilities(); err != nil {
+			return exitError{err, exitUsage}
+		}
 		return runAgent(command, options)
 	}
 	return command
@@ -79,6 +83,9 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	config.Logger = newServiceLogger(command, options.logLevel)
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
+	}
+	if cellCount := len(config.Credentials.Identity().Cells); cellCount > 1 && command.Flags().Changed("device-spec") {
+		return newUsageError("--device-spec needs an agent of one cell, and the credentials name %d", cellCount)
 	}
 	config.CPULimiter = cpulimit.Process
 	config.BeginWork = newMaxProcsController(len(config.Credentials.Identity().Cells)).beginWork

@@ -92,6 +92,10 @@ func addCellDetails(rows *table, cell *umbrav1.Cell) {
 	rows.addField("Cell", fmt.Sprintf("%s (platform %s, shard %d)", cell.Name, cell.Platform, cell.Shard))
 	rows.addField("State", formatEnum(cell.State))
 	rows.addField("Conditions", describeConditions(cell))
+	rows.addField("Labels", formatLabels(cell.Labels))
+	if cell.Devices != nil {
+		rows.addField("Devices", fmt.Sprintf("%g reserved of %s", cell.ReservedDevices, describeDevices(cell.Devices)))
+	}
 	rows.addField("No exec jobs", cell.ExecUnavailable)
 	rows.addField("Limiter", cell.Limiter)
 	rows.addField("Process mode", cell.ProcessEngine)

@@ -26,6 +26,7 @@ cluster.json to do that. With a used data directory, it resumes that cluster.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for the cluster's credentials, data and logs (required)")
 	flags.Var(newWattsValue(&options.Shape.Fleet.ApprovalThresholdWatts), "approval-threshold", "a task above this power needs approval")
+	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "`flag` for every agent, such as --stand-in-gpus=2")
 	addShapeFlags(command, &options.Shape)
 	applyOrbitFlags := addFleetFlags(command, &options.Shape.Fleet)
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -83,6 +83,8 @@ func formatQuantity(resource umbrav1.Resource, amount float64) string {
 		return units.FormatBytes(int64(amount))
 	case umbrav1.Resource_RESOURCE_BANDWIDTH:
 		return units.FormatBytes(int64(amount)) + "/s"
+	case umbrav1.Resource_RESOURCE_DEVICES:
+		return fmt.Sprint(amount, " devices")
 	case umbrav1.Resource_RESOURCE_TIME:
 		return formatSeconds(amount)
 	case umbrav1.Resource_RESOURCE_ENERGY:
@@ -207,6 +209,9 @@ func describeRequest(spec *umbrav1.TaskSpec) string {
 	if spec.StateBytes > 0 {
 		description += ", " + units.FormatBytes(spec.StateBytes) + " of state"
 	}
+	for kind, count := range spec.Resources {
+		description += fmt.Sprintf(", %g %s", count, kind)
+	}
 	if len(spec.Platforms) > 0 {
 		description += ", only on " + strings.Join(spec.Platforms, ", ")
 	}
@@ -232,6 +237,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		rows.addField("Checkpoint failure", task.CheckpointFailure)
 		rows.addField("Stop signal", describeStopSignal(spec))
 		rows.addField("Labels", formatLabels(spec.Labels))
+		rows.addField("Requires", formatLabels(spec.Requirements))
 		rows.addField("Deadline", formatTimeFrom(spec.Deadline, now))
 	}
 	decision := proto.CloneOf(task.Decision)

@@ -57,6 +57,9 @@ func printTenant(command *cobra.Command, cluster *connection, name string) error
 		if usage.GetCpuSeconds() > 0 {
 			rows.addField("Measured", fmt.Sprintf("%.1f s of CPU time, %s peak memory of one job", usage.CpuSeconds, units.FormatBytes(usage.PeakMemoryBytes)))
 		}
+		if usage.GetDeviceSeconds() > 0 {
+			rows.addField("Device time", formatSeconds(usage.DeviceSeconds))
+		}
 		rows.addField("Transferred", units.FormatBytes(usage.GetTransferredBytes()))
 		if quota.GetWeight() > 0 {
 			rows.addField("Weight", fmt.Sprint(quota.Weight))
@@ -76,6 +79,7 @@ func listQuotaRows(quota *umbrav1.Quota, load *umbrav1.Load) []quotaRow {
 		newQuotaRow("Running power", load.GetRunningPowerWatts(), quota.GetRunningPowerWatts(), units.FormatWatts),
 		newQuotaRow("Critical power", load.GetCriticalPowerWatts(), quota.GetCriticalPowerWatts(), units.FormatWatts),
 		newQuotaRow("Reserved energy", load.GetReservedEnergyWattHours(), quota.GetReservedEnergyWattHours(), units.FormatWattHours),
+		newQuotaRow("Devices", load.GetDevices(), quota.GetDevices(), func(count float64) string { return units.FormatNumber(count, 3) }),
 		newQuotaRow("Live tasks", load.GetLiveTasks(), quota.GetLiveTasks(), func(count int64) string { return fmt.Sprint(count) }),
 		newQuotaRow("Storage", load.GetStorageBytes(), quota.GetStorageBytes(), units.FormatBytes),
 	}
@@ -118,7 +122,7 @@ func newTenantListCommand() *cobra.Command {
 // quotaFieldsByFlag names the field of a Quota that each flag of set-quota sets.
 var quotaFieldsByFlag = map[string]string{
 	"running-power": "running_power_watts", "critical-power": "critical_power_watts", "reserved-energy": "reserved_energy_watt_hours",
-	"live-tasks": "live_tasks", "storage": "storage_bytes", "weight": "weight",
+	"live-tasks": "live_tasks", "storage": "storage_bytes", "weight": "weight", "devices": "devices",
 }
 
 func newTenantSetQuotaCommand() *cobra.Command {
@@ -130,6 +134,7 @@ func newTenantSetQuotaCommand() *cobra.Command {
 	flags.Var(newWattsValue(&quota.RunningPowerWatts), "running-power", "power of the tenant's running jobs and future reservations")
 	flags.Var(newWattsValue(&quota.CriticalPowerWatts), "critical-power", "power of its critical jobs")
 	flags.Var(parsedValue[float64]{&quota.ReservedEnergyWattHours, "energy", units.ParseWattHours, units.FormatWattHours}, "reserved-energy", "energy that its reservations cover")
+	flags.Float64Var(&quota.Devices, "devices", 0, "devices of its running jobs and future reservations")
 	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
 	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "total size of its artifacts")
 	flags.Int64Var(&quota.Weight, "weight", 0, "its share of contended capacity, relative to other tenants")

@@ -54,6 +54,9 @@ type Config struct {
 	TransferAddress string
 	// StorageBytes and MemoryBytes are each cell's capacity. Zero selects a share of the machine's.
 	StorageBytes, MemoryBytes int64
+	// Labels and Devices are those of each cell. Devices may be nil.
+	Labels  map[string]string
+	Devices *ledgerpb.Devices
 	// ScrubInterval is the time in which every stored copy is read once. Zero disables scrubbing.
 	ScrubInterval time.Duration
 	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
@@ -181,7 +184,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
-		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(),
+		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), Labels: ledger.ToLabels(a.Labels), Devices: a.Devices,
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable), Limiter: core.SanitizeMessage(a.Limiter),
 	}

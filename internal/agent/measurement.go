@@ -22,9 +22,9 @@ var errUnreadableArtifact = errors.New("the copy of the artifact is unreadable")
 
 // measurement is one reading of an artifact. Its other fields are valid once done is closed.
 type measurement struct {
-	done          chan struct{}
-	unpackedBytes int64
-	err           error
+	done   chan struct{}
+	result checkpoint.Measurement
+	err    error
 }
 
 // measureArtifact implements checkpoint.TransportConfig.MeasureArtifact.
@@ -34,23 +34,23 @@ func (c *cell) measureArtifact(ctx context.Context, request checkpoint.Measureme
 	if err != nil {
 		return checkpoint.Measurement{}, err
 	}
-	return c.pollMeasurement(ctx, request, func() (int64, error) { return c.readUnpackedBytes(snapshot, request.IsImage) })
+	return c.pollMeasurement(ctx, request, func() (checkpoint.Measurement, error) { return c.readUnpackedBytes(snapshot, request.IsImage) })
 }
 
 // pollMeasurement waits for the measurement of request, which it starts with measure if there is none.
-func (c *cell) pollMeasurement(ctx context.Context, request checkpoint.MeasurementRequest, measure func() (int64, error)) (checkpoint.Measurement, error) {
+func (c *cell) pollMeasurement(ctx context.Context, request checkpoint.MeasurementRequest, measure func() (checkpoint.Measurement, error)) (checkpoint.Measurement, error) {
 	entry, isStarted := c.measurements.LoadOrStore(request, &measurement{done: make(chan struct{})})
 	m := entry.(*measurement)
 	if !isStarted {
 		c.agent.goroutines.Go(func() {
-			m.unpackedBytes, m.err = measure()
+			m.result, m.err = measure()
 			close(m.done)
 			time.AfterFunc(measurementRetention, func() { c.measurements.Delete(request) })
 		})
 	}
 	select {
 	case <-m.done:
-		return checkpoint.Measurement{UnpackedBytes: m.unpackedBytes}, m.err
+		return m.result, m.err
 	case <-time.After(measurementPollTime):
 		return checkpoint.Measurement{IsPending: true}, nil
 	case <-ctx.Done():
@@ -59,11 +59,11 @@ func (c *cell) pollMeasurement(ctx context.Context, request checkpoint.Measureme
 }
 
 // readUnpackedBytes returns what an artifact unpacks to, or 0 if it is no valid archive.
-func (c *cell) readUnpackedBytes(snapshot checkpoint.Snapshot, isImage bool) (int64, error) {
+func (c *cell) readUnpackedBytes(snapshot checkpoint.Snapshot, isImage bool) (checkpoint.Measurement, error) {
 	ctx := c.agent.ctx
 	tree, err := c.store.OpenResult(ctx, snapshot.Object, snapshot.Version)
 	if err != nil {
-		return 0, err
+		return checkpoint.Measurement{}, err
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
@@ -78,9 +78,9 @@ func (c *cell) readUnpackedBytes(snapshot checkpoint.Snapshot, isImage bool) (in
 		}
 		writer.CloseWithError(err)
 	})
-	byteCount, err := inputs.MeasureContent(ctx, reader, snapshot.Result.Bytes, isImage)
+	byteCount, architecture, err := inputs.MeasureContent(ctx, reader, snapshot.Result.Bytes, isImage)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errUnreadableArtifact) {
-		return 0, nil
+		return checkpoint.Measurement{}, nil
 	}
-	return byteCount, err
+	return checkpoint.Measurement{UnpackedBytes: byteCount, Architecture: architecture}, err
 }

@@ -14,10 +14,10 @@ func TestMeasurementOutlastsThePollsThatAwaitIt(t *testing.T) {
 		const duration, unpackedBytes = 5 * time.Minute, 700
 		c, readCount, start := &cell{agent: &agent{}}, 0, time.Now()
 		poll := func() checkpoint.Measurement {
-			return require.Value(c.pollMeasurement(t.Context(), checkpoint.MeasurementRequest{Object: 1}, func() (int64, error) {
+			return require.Value(c.pollMeasurement(t.Context(), checkpoint.MeasurementRequest{Object: 1}, func() (checkpoint.Measurement, error) {
 				readCount++
 				time.Sleep(duration)
-				return unpackedBytes, nil
+				return checkpoint.Measurement{UnpackedBytes: unpackedBytes}, nil
 			}))
 		}
 

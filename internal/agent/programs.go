@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -49,6 +50,11 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		return
 	}
 	grantedMilliwatts := int64(math.Round(share * float64(w.job.Task.Spec.Power)))
+	// A device cannot be throttled, so it takes its part first, and a grant that does not exceed that part suspends the job.
+	devicePower := ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)
+	if grantedMilliwatts = max(0, grantedMilliwatts-devicePower); grantedMilliwatts == 0 && devicePower > 0 {
+		share = 0
+	}
 	c.setProgramGrant(w.taskID, instance, grantedMilliwatts)
 	w.instance.SetPowerShare(share)
 	usage, _ := instance.GetUsage()
@@ -59,7 +65,7 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		s.programs[c] = map[uint64]*programMeter{}
 	}
 	s.programs[c][w.taskID] = &programMeter{instance: instance, grantedMilliwatts: grantedMilliwatts, windowStart: usage}
-	if grantedMilliwatts == 0 && s.sumSuspendedPower(c) > suspendedMilliwatts {
+	if grantedMilliwatts == 0 && (devicePower > 0 || s.sumSuspendedPower(c) > suspendedMilliwatts) {
 		instance.Halt()
 	}
 }

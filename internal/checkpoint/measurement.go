@@ -20,6 +20,8 @@ type Measurement struct {
 	IsPending bool
 	// UnpackedBytes is 0 if the artifact is no valid archive.
 	UnpackedBytes int64
+	// Architecture is set for an image that has exactly one.
+	Architecture string
 }
 
 // MeasureArtifact returns the result of peer's TransportConfig.MeasureArtifact.
@@ -32,7 +34,7 @@ func (t *Transport) MeasureArtifact(ctx context.Context, peer Peer, request Meas
 	}
 	defer s.close()
 	reply, err := s.readReply(nil)
-	return Measurement{IsPending: reply.GetIsMeasuring(), UnpackedBytes: reply.GetUnpackedBytes()}, err
+	return Measurement{IsPending: reply.GetIsMeasuring(), UnpackedBytes: reply.GetUnpackedBytes(), Architecture: reply.GetImageArchitecture()}, err
 }
 
 func (t transfer) acceptMeasurement(s *stream, isImage bool) error {
@@ -41,5 +43,5 @@ func (t transfer) acceptMeasurement(s *stream, isImage bool) error {
 	if err == nil {
 		measurement, err = t.config.MeasureArtifact(s.ctx, MeasurementRequest{t.id, t.version, isImage})
 	}
-	return s.writeMessage(frameReply, &pb.Reply{Failure: encodeFailure(err), IsMeasuring: measurement.IsPending, UnpackedBytes: measurement.UnpackedBytes})
+	return s.writeMessage(frameReply, &pb.Reply{Failure: encodeFailure(err), IsMeasuring: measurement.IsPending, UnpackedBytes: measurement.UnpackedBytes, ImageArchitecture: measurement.Architecture})
 }

@@ -26,6 +26,8 @@ type Cell struct {
 	MoveCount int
 	// ReservedMemory sums the memory of the instances on the cell and moving to it.
 	ReservedMemory int64
+	// ReservedDevices likewise sums their thousandths of devices.
+	ReservedDevices int64
 	// ReservedStorage sums the storage of the objects of which the cell is a replica, and of those instances' unpacked inputs.
 	ReservedStorage int64
 	// UnpackedStorage is the part of those inputs.
@@ -174,7 +176,9 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.evictedCount += int(sign)
 		return
 	}
-	c.ReservedMemory += sign * getHeldFootprint(task).Get(timeline.Memory)
+	footprint := getHeldFootprint(task)
+	c.ReservedMemory += sign * footprint.Get(timeline.Memory)
+	c.ReservedDevices += sign * footprint.Get(timeline.Devices)
 	unpackedStorage := sign * GetUnpackedStorage(task, c.Name)
 	c.ReservedStorage += unpackedStorage
 	c.UnpackedStorage += unpackedStorage

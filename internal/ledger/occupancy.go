@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// A job's memory, storage and slot are its footprint. A cell's timeline has each
+// A job's memory, storage, devices and slot are its footprint. A cell's timeline has each
 // footprint over the interval in which the job is expected to occupy it:
 //
 //   - An advance reservation occupies its window, and the storage of Task.StorageCells.
@@ -28,12 +28,12 @@ const unboundedMemory = 1 << 60
 
 // GetCapacity returns the footprint that fits on the cell.
 func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
-	return timeline.Footprint{timeline.Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), timeline.Storage: cell.Agent.GetStorageBytes(), timeline.Slots: MaxTasksPerCell}.ToLoad()
+	return timeline.Footprint{timeline.Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), timeline.Storage: cell.Agent.GetStorageBytes(), timeline.Slots: MaxTasksPerCell, timeline.Devices: WholeDevice * cell.Agent.GetDevices().GetCount()}.ToLoad()
 }
 
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
 func (c *Cell) GetVacancy() timeline.Load {
-	return c.capacity.Minus(timeline.Footprint{timeline.Memory: c.ReservedMemory, timeline.Storage: c.ReservedStorage, timeline.Slots: int64(c.TaskCount() - c.evictedCount)}.ToLoad())
+	return c.capacity.Minus(timeline.Footprint{timeline.Memory: c.ReservedMemory, timeline.Storage: c.ReservedStorage, timeline.Devices: c.ReservedDevices, timeline.Slots: int64(c.TaskCount() - c.evictedCount)}.ToLoad())
 }
 
 // countActiveTasks returns TaskCount without the instances that will not run again.
@@ -63,10 +63,20 @@ func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
 func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Footprint{timeline.Memory: spec.MemoryBytes, timeline.Storage: getInstanceStorage(spec), timeline.Slots: 1}.ToLoad()
+	return timeline.Footprint{timeline.Memory: spec.MemoryBytes, timeline.Storage: getInstanceStorage(spec), timeline.Slots: 1, timeline.Devices: spec.Resources.GetThousandths()}.ToLoad()
 }
 
-// getHeldFootprint is GetInstanceFootprint, without the memory if the job has ended and only its result is still replicated.
+// GetExclusiveFootprint returns the memory and the devices of footprint, which a job holds exactly while its processes exist.
+func GetExclusiveFootprint(footprint timeline.Load) timeline.Load {
+	return timeline.Footprint{timeline.Memory: footprint.Get(timeline.Memory), timeline.Devices: footprint.Get(timeline.Devices)}.ToLoad()
+}
+
+// HasExclusiveFootprint reports whether the job needs memory or devices.
+func HasExclusiveFootprint(spec *ledgerpb.Spec) bool {
+	return spec.MemoryBytes > 0 || spec.Resources != nil
+}
+
+// getHeldFootprint is GetInstanceFootprint, without the memory and the devices if the job has ended and only its result is still replicated.
 func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
 	if IsEvicted(task) {
 		return timeline.Load{}
@@ -74,6 +84,7 @@ func getHeldFootprint(task *ledgerpb.Task) timeline.Load {
 	footprint := GetInstanceFootprint(task.Spec)
 	if HasJobExited(task) {
 		footprint.Set(timeline.Memory, 0)
+		footprint.Set(timeline.Devices, 0)
 	}
 	return footprint
 }
@@ -219,7 +230,7 @@ func (s *State) checkOccupancy(change *Change) error {
 		return nil
 	}
 	for _, replacement := range change.Tasks {
-		if err := s.checkAdmission(change, replacement.Old, replacement.New); err != nil {
+		if err := cmp.Or(s.checkAdmission(change, replacement.Old, replacement.New), s.checkRequirements(replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
 			return fmt.Errorf("task %d: %w", replacement.New.Id, err)
 		}
 	}
@@ -240,13 +251,13 @@ func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 			return nil
 		}
 	}
-	if cellName == "" || IsCollecting(task) || task.Spec.MemoryBytes == 0 && len(task.StorageCells) == 0 {
+	if cellName == "" || IsCollecting(task) || !HasExclusiveFootprint(task.Spec) && len(task.StorageCells) == 0 {
 		return nil
 	}
 	cell, now := s.cells.Get(cellName), change.Transaction.Time
 	occupation := GetOccupation(task, cellName)
-	memory := timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))
-	if shortfall := memory.FindShortfall(cell.GetVacancy().Plus(memory)); IsStarted(task) && shortfall.IsFound() {
+	exclusive := GetExclusiveFootprint(occupation.Load)
+	if shortfall := exclusive.FindShortfall(cell.GetVacancy().Plus(exclusive)); IsStarted(task) && shortfall.IsFound() {
 		return describeShortfall(cell, now, shortfall)
 	}
 	// The window is checked once. Instances that the same transaction delays may extend into it.

@@ -14,6 +14,8 @@ const (
 	QuotaCriticalPower
 	QuotaTasks
 	QuotaStorage
+	// QuotaDevices is in thousandths.
+	QuotaDevices
 	QuotaDimensionCount
 )
 
@@ -42,7 +44,7 @@ func (a QuotaAmount) Encode() *ledgerpb.QuotaVector {
 func (a QuotaAmount) ToQuota() *ledgerpb.Quota {
 	return &ledgerpb.Quota{
 		RunningPower: a[QuotaPower], ReservedWork: ToMicrojoules(a[QuotaWork]), CriticalPower: a[QuotaCriticalPower],
-		LiveTasks: a[QuotaTasks], StorageBytes: a[QuotaStorage],
+		LiveTasks: a[QuotaTasks], StorageBytes: a[QuotaStorage], Devices: a[QuotaDevices],
 	}
 }
 

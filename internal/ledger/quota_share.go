@@ -24,7 +24,7 @@ func GetOwnQuota(record *ledgerpb.Quota) *ledgerpb.Quota {
 	return &ledgerpb.Quota{
 		Tenant: record.GetTenant(), Version: record.GetVersion(), Weight: own.GetWeight(),
 		RunningPower: own.GetRunningPower(), ReservedWork: own.GetReservedWork(), CriticalPower: own.GetCriticalPower(),
-		LiveTasks: own.GetLiveTasks(), StorageBytes: own.GetStorageBytes(),
+		LiveTasks: own.GetLiveTasks(), StorageBytes: own.GetStorageBytes(), Devices: own.GetDevices(),
 	}
 }
 
@@ -39,12 +39,13 @@ func AddQuotaDefaults(record, defaults *ledgerpb.Quota) *ledgerpb.Quota {
 		Weight:        cmp.Or(own.GetWeight(), defaults.GetWeight(), 1),
 		LiveTasks:     cmp.Or(own.GetLiveTasks(), defaults.GetLiveTasks(), DefaultLiveTasks),
 		StorageBytes:  cmp.Or(own.GetStorageBytes(), defaults.GetStorageBytes(), DefaultStorageQuota),
+		Devices:       cmp.Or(own.GetDevices(), defaults.GetDevices()),
 	}
 }
 
 // listLimits returns the fields of quota, which may be nil, by dimension and in their own units.
 func listLimits(quota *ledgerpb.Quota) QuotaAmount {
-	return QuotaAmount{quota.GetRunningPower(), quota.GetReservedWork(), quota.GetCriticalPower(), quota.GetLiveTasks(), quota.GetStorageBytes()}
+	return QuotaAmount{quota.GetRunningPower(), quota.GetReservedWork(), quota.GetCriticalPower(), quota.GetLiveTasks(), quota.GetStorageBytes(), quota.GetDevices()}
 }
 
 // convertLimit returns an element of listLimits in the unit of its dimension.

@@ -24,7 +24,7 @@ func GetQuotaDemand(task *ledgerpb.Task) QuotaAmount {
 	if task.Spec.MayOverrun {
 		work -= task.ExtraWork // The energy quota does not limit an overrun.
 	}
-	return QuotaAmount{QuotaPower: task.Spec.Power, QuotaWork: max(0, work-task.WorkDone) / 1000}
+	return QuotaAmount{QuotaPower: task.Spec.Power, QuotaDevices: task.Spec.Resources.GetThousandths(), QuotaWork: max(0, work-task.WorkDone) / 1000}
 }
 
 // GetReservedQuota returns what the reservation of task, which may be nil, holds.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -75,4 +76,21 @@ func ToLabelMap(labels []*ledgerpb.Label) map[string]string {
 		values[label.Key] = label.Value
 	}
 	return values
+}
+
+// checkRequirements refuses a new instance or move of task on a cell that does not meet its requirements. Either task may be nil.
+func (s *State) checkRequirements(old, task *ledgerpb.Task) error {
+	if !IsStarted(task) || !HasRequirements(task.Spec) || IsCollecting(task) {
+		return nil
+	}
+	name := task.Cell
+	if IsStarted(old) {
+		if name = task.Move.GetTarget(); name == "" || name == old.Move.GetTarget() {
+			return nil
+		}
+	}
+	if !MeetsRequirements(s.cells.Get(name).Record.Agent, task.Spec) {
+		return fmt.Errorf("cell %q does not meet the task's requirements: %w", name, ErrMalformed)
+	}
+	return nil
 }

@@ -136,6 +136,9 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}).ConfiningGroup = spec.Pipeline.GetGroup()
 		return true
 	}
+	if p.rejectUnmetRequirements(now, task, best) {
+		return true
+	}
 	if rejectAboveRating(now, task, best) {
 		return true
 	}

@@ -87,7 +87,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 	if cell.isFillOwed {
 		next = min(next, cell.nextFillAt)
 	}
-	if cell.slowed.mayBeFaster() || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
+	if cell.slowed.mayBeFaster() || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() || p.fleet.hasConstrainedWaiters(cell) {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)
 		}

@@ -179,7 +179,7 @@ func (f *fleet) findStart(query *planQuery, level tier) int64 {
 	platformStart := int64(Never)
 	for index, pool := range pools {
 		position = nil
-		if isInPlan && len(w.entries) == len(pools) {
+		if isInPlan && len(w.entries) == len(pools) && w.entries[index].pool == pool {
 			position = &w.entries[index].position
 		}
 		platformStart = min(platformStart, pool.findStart(query, level, divideRequest(query.request, len(pools)), position))

@@ -52,6 +52,8 @@ type fill struct {
 	// A pass takes the waiters up to maxRank, and sets hasSkipped if it meets a later one.
 	maxRank    int64
 	hasSkipped bool
+	// hasConstrained is set if a constrainedPool has waiters for the cell.
+	hasConstrained bool
 }
 
 // fillCellFrom starts waiters on the cell while they fit, row by row of the queues: first the urgent ones, and then any.
@@ -59,12 +61,13 @@ type fill struct {
 // It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) fillCellFrom(now, start int64, cell *cellEntry) bool {
 	shared, pinned := &p.fleet.all.queues, &cell.platform.queues
-	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
+	hasConstrained := p.fleet.hasConstrainedWaiters(cell)
+	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() && !hasConstrained {
 		return true
 	}
-	f := fill{planner: p, now: now, start: start, cell: cell, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
+	f := fill{planner: p, now: now, start: start, cell: cell, hasConstrained: hasConstrained, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
 	f.updateFreeLoad()
-	if f.pinnedSizes|f.sharedSizes == 0 {
+	if f.pinnedSizes|f.sharedSizes == 0 && !hasConstrained {
 		return true
 	}
 	f.maxRank = p.fleet.all.getUrgency(now).horizon
@@ -82,7 +85,7 @@ func (p *Planner) fillCellFrom(now, start int64, cell *cellEntry) bool {
 func (f *fill) fillFromRows() bool {
 	fleet := &f.planner.fleet
 	for row, occupied := range fleet.all.queues.occupied {
-		if occupied&f.sharedSizes == 0 && (f.pinnedSizes == 0 || f.cell.platform.queues.occupied[row]&f.pinnedSizes == 0) {
+		if !f.hasConstrained && occupied&f.sharedSizes == 0 && (f.pinnedSizes == 0 || f.cell.platform.queues.occupied[row]&f.pinnedSizes == 0) {
 			continue
 		}
 		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
@@ -121,6 +124,11 @@ func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
 	cursors := f.appendCursors(p.scratch.cursors[:0], &f.cell.platform.queues, row, f.pinnedSizes)
 	cursors = f.appendCursors(cursors, &p.fleet.all.queues, row, f.sharedSizes)
+	for _, constrained := range p.fleet.constrainedPools {
+		if constrained.queues.occupied[row] != 0 && constrained.hasWaitersFor(f.cell) {
+			cursors = f.appendCursors(cursors, &constrained.queues, row, constrained.queues.findFittingSizes(f.free))
+		}
+	}
 	p.scratch.cursors = cursors
 	p.committer.AddCost(int64(len(cursors) / 4))
 	for len(cursors) > 0 && f.missCount < maxMissesPerFill {

@@ -55,6 +55,10 @@ type fleet struct {
 	sampleCount uint64
 	engines     engineIndex
 	pressure    cachedPressure
+	// selections and cellClasses are caches; see resetSelections.
+	selections       map[string]*selection
+	cellClasses      []*ledgerpb.CellClass
+	constrainedPools []*constrainedPool
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -157,6 +161,9 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if record.Agent.GetBootId() != old.GetAgent().GetBootId() || lifecycle.HasAvailabilityChanged(old, record) {
 		f.engines.expiresAt = 0
 	}
+	if old == nil || record.Agent.GetBootId() != old.Agent.GetBootId() {
+		f.resetSelections()
+	}
 	f.setRating(entry, telemetry.ComputeRating(record))
 	if old == nil {
 		f.all.ratings.LastAddedAt, entry.platform.ratings.LastAddedAt = now, now
@@ -215,7 +222,7 @@ func (f *fleet) skipRankUpdate(task *ledgerpb.Task) bool {
 	}
 	cell := f.cells.Get(task.Cell)
 	cell.rankTolerance -= max(task.Spec.Power, task.Spec.Heat)
-	return cell.rankTolerance > 0 && cell.TaskCount() >= minBusyTasks && !cell.slowed.mayBeFaster() && !cell.platform.queues.hasWaiters()
+	return cell.rankTolerance > 0 && cell.TaskCount() >= minBusyTasks && !cell.slowed.mayBeFaster() && !cell.platform.queues.hasWaiters() && !f.hasConstrainedWaiters(cell)
 }
 
 // markCellsOf marks the cell and the move target of task, which may be nil.
@@ -374,10 +381,14 @@ func (f *fleet) setRating(cell *cellEntry, rating timeline.Load) {
 		pool.ratings.Add(rating, 1)
 	}
 	cell.rating = rating
+	f.resetSelections()
 }
 
 // getBestRating returns the most that any one cell which spec allows can provide of each resource, or zero if there is no such cell.
 func (f *fleet) getBestRating(now int64, spec *ledgerpb.Spec) (best timeline.Load) {
+	if selected := f.findSelection(spec); selected != nil {
+		return selected.getBestRating(now, f.all.ratings.LastAddedAt)
+	}
 	if len(spec.Platforms) == 0 {
 		return f.all.ratings.GetBest(now)
 	}

@@ -46,6 +46,11 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 	if shortfall := lifecycle.GetImmediateFootprint(now, task, cell.Cell, occupation).FindShortfall(cell.GetAdmissibleFootprint()); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}
+	if occupation.Load.Get(timeline.Devices) > 0 {
+		if shortfall := findDeviceShortfall(now, task, cell.Cell, occupation); shortfall.IsFound() {
+			return lifecycle.ToCause(shortfall)
+		}
+	}
 	if shortfall := findStorageWait(now, &cell.Timeline, task, occupation); shortfall.IsFound() {
 		return lifecycle.ToCause(shortfall)
 	}

@@ -34,14 +34,14 @@ func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
 // searchCells searches preferredCells and then the pools that the task allows.
 func (s *search) searchCells(preferredCells []string) {
 	fleet, spec := &s.planner.fleet, s.task.Spec
-	isUnconstrained := len(preferredCells)+len(spec.Platforms) == 0 && spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL
+	isUnconstrained := len(preferredCells)+len(spec.Platforms) == 0 && fleet.findSelection(spec) == nil && spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL
 	if cell := fleet.continuePlacementBatch(s.now); isUnconstrained && cell != nil && s.probeCell(cell) {
 		return
 	}
 	fleet.rankCells(s.now)
 	for _, name := range preferredCells {
 		cell := fleet.cells.Get(name)
-		if cell != nil && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Record.Platform)) && s.probeCell(cell) {
+		if cell != nil && isOnAllowedPlatform(cell.Record, spec) && s.probeCell(cell) {
 			return
 		}
 	}

@@ -151,6 +151,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 
 // completeTransaction adds the records that the transaction's tasks imply.
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
+	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)

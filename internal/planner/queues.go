@@ -206,7 +206,7 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 		return
 	}
 	var buffer [4]*pool
-	pools := f.listPools(spec, buffer[:0])
+	pools := f.listQueuePools(spec, buffer[:0])
 	w.entries = slices.Grow(w.firstEntry[:0], len(pools))[:len(pools)]
 	for index, pool := range pools {
 		w.entries[index].pool = pool

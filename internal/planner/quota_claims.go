@@ -62,6 +62,7 @@ func describeQuotaWaiter(now int64, task *ledgerpb.Task, w *waiter) *ledgerpb.Qu
 func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
 	defer func(account quota.Account) { owner.quota = account }(owner.quota)
 	owner.quota.Total[ledger.QuotaPower], owner.quota.Total[ledger.QuotaWork] = ledger.UnlimitedQuota, ledger.UnlimitedQuota
+	owner.quota.Total[ledger.QuotaDevices] = ledger.UnlimitedQuota
 	if ledger.IsStarted(task) {
 		_, isContinued := p.continueTask(now, task, p.choosePreemptionLevel(now, task))
 		return isContinued

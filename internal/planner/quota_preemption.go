@@ -26,12 +26,12 @@ const maxQuotaVictims = ledger.MaxTasksPerCell
 type quotaHolder struct {
 	id uint64
 	// order is the result of computeYieldOrder.
-	order                       int
-	startedAt, end, power, work int64
+	order                                int
+	startedAt, end, power, work, devices int64
 }
 
 func (a quotaHolder) getAmount() ledger.QuotaAmount {
-	return ledger.QuotaAmount{ledger.QuotaPower: a.power, ledger.QuotaWork: a.work}
+	return ledger.QuotaAmount{ledger.QuotaPower: a.power, ledger.QuotaWork: a.work, ledger.QuotaDevices: a.devices}
 }
 
 // precedes orders holders from the best victim, which within one order is the one that started last.
@@ -73,7 +73,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move.GetTarget() != "" {
 		return
 	}
-	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork]}
+	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork], task.Spec.Resources.GetThousandths()}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
 	} else {

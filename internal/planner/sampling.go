@@ -44,6 +44,10 @@ type sampler struct {
 // task may use, until visit returns true. With isForNow, it stops early if
 // no cell has capacity at present.
 func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow bool, visit func(*cellEntry) bool) {
+	if selected := f.findSelection(task.Spec); selected != nil {
+		f.sampleSelection(now, task, selected, count, visit)
+		return
+	}
 	// The present load says little about a task that starts later.
 	if task.Spec.EarliestStart > now+freeWindow {
 		f.sampleRandomCells(now, task, count, visit)
@@ -76,6 +80,10 @@ func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow 
 
 // sampleRandomCells is sampleCells without regard to the load that is free now.
 func (f *fleet) sampleRandomCells(now int64, task *ledgerpb.Task, count int, visit func(*cellEntry) bool) {
+	if selected := f.findSelection(task.Spec); selected != nil {
+		f.sampleSelection(now, task, selected, count, visit)
+		return
+	}
 	var buffer [4]*pool
 	s, pools := f.newSampler(now, task), f.listPools(task.Spec, buffer[:0])
 	for index := range pools {

@@ -56,6 +56,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.v1.TaskService/WatchTasks":      taskReaders,
 	"/umbra.v1.TaskService/GetRoutes":       taskReaders,
 	"/umbra.v1.TaskService/ApproveTask":     roleApprover | roleOperator,
+	"/umbra.v1.PlatformService/":            taskReaders,
 	"/umbra.v1.ArtifactService/":            taskWriters,
 	"/umbra.v1.OutputService/":              taskWriters,
 	"/umbra.v1.TenantService/GetTenant":     taskWriters,

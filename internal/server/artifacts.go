@@ -146,7 +146,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 		nextOffset = result.StagedBytes
 		if err == nil && result.Tree.Exists() {
 			if measurement := s.awaitMeasurement(ctx, object); !measurement.IsPending {
-				record, err = s.changeArtifact(ctx, key, newCommitCommand(result, measurement.UnpackedBytes), nil)
+				record, err = s.changeArtifact(ctx, key, newCommitCommand(result, measurement), nil)
 			}
 		}
 		if err != nil {
@@ -183,10 +183,10 @@ func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset
 	return checkpoint.UploadResult{}, convertCellError(ctx, errors.Join(errs...))
 }
 
-func newCommitCommand(result checkpoint.UploadResult, unpackedBytes int64) *ledgerpb.ArtifactCommand {
+func newCommitCommand(result checkpoint.UploadResult, measurement checkpoint.Measurement) *ledgerpb.ArtifactCommand {
 	commit := &ledgerpb.CommitArtifact{
 		Content:       &ledgerpb.Content{Sequence: artifactSequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
-		UnpackedBytes: unpackedBytes,
+		UnpackedBytes: measurement.UnpackedBytes, ImageArchitecture: measurement.Architecture,
 	}
 	for _, receipt := range result.Receipts {
 		if receipt.Err == nil {

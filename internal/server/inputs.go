@@ -141,12 +141,11 @@ func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledg
 			return err
 		}
 		describeArtifact(input, object.Object)
-		unpackedBytes, err := s.findUnpackedBytes(ctx, object.Object, input.Form)
+		measurement, err := s.findMeasurement(ctx, object.Object, input.Form)
 		if err != nil {
 			return err
 		}
-		input.UnpackedBytes = unpackedBytes
-		spec.UnpackedBytes += unpackedBytes
+		addMeasurement(spec, input, measurement)
 	}
 	return nil
 }

@@ -53,40 +53,40 @@ func (s *dataRelay) awaitMeasurement(ctx context.Context, artifact *storedObject
 	}
 }
 
-// findUnpackedBytes returns what artifact unpacks to in form. It fails with codes.Unavailable while a cell measures that.
-func (s *dataRelay) findUnpackedBytes(ctx context.Context, artifact *ledgerpb.Object, form ledgerpb.InputForm) (int64, error) {
+// findMeasurement returns what artifact unpacks to in form. It fails with codes.Unavailable while a cell measures that.
+func (s *dataRelay) findMeasurement(ctx context.Context, artifact *ledgerpb.Object, form ledgerpb.InputForm) (checkpoint.Measurement, error) {
 	isImage := form == ledgerpb.InputForm_INPUT_FORM_IMAGE
 	isRecordedForm := isImage != artifact.IsDirectory
 	if form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
-		return 0, nil
+		return checkpoint.Measurement{}, nil
 	} else if isRecordedForm && artifact.UnpackedBytes > 0 {
-		return artifact.UnpackedBytes, nil
+		return checkpoint.Measurement{UnpackedBytes: artifact.UnpackedBytes, Architecture: artifact.ImageArchitecture}, nil
 	}
 	key := &shardpb.ArtifactKey{Tenant: artifact.Tenant, Name: artifact.Name}
 	stored, err := s.findCompleteArtifact(ctx, key)
 	if err != nil {
-		return 0, err
+		return checkpoint.Measurement{}, err
 	}
 	measurement, hasTimedOut := s.pollMeasurement(ctx, stored, isImage)
 	if measurement.IsPending || hasTimedOut {
-		return 0, status.Errorf(codes.Unavailable, "a cell is still measuring the unpacked size of artifact %q", artifact.Name)
+		return checkpoint.Measurement{}, status.Errorf(codes.Unavailable, "a cell is still measuring the unpacked size of artifact %q", artifact.Name)
 	}
 	if isRecordedForm && measurement.UnpackedBytes > 0 {
-		commit := &ledgerpb.CommitArtifact{Content: stored.Content, UnpackedBytes: measurement.UnpackedBytes}
+		commit := &ledgerpb.CommitArtifact{Content: stored.Content, UnpackedBytes: measurement.UnpackedBytes, ImageArchitecture: measurement.Architecture}
 		_, err = s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Commit{Commit: commit}}, nil)
 	}
-	return measurement.UnpackedBytes, err
+	return measurement, err
 }
 
-// setUnpackedBytes fills in Spec.UnpackedBytes of the submissions whose inputs are pinned, or else their errors.
+// setUnpackedBytes fills in Spec.UnpackedBytes and Spec.ImageArchitecture of the submissions whose inputs are pinned, or else their errors.
 func (s *dataRelay) setUnpackedBytes(ctx context.Context, submissions []*submission.Entry, pins map[artifactName]*artifactPin) {
 	type artifactUse struct {
 		pin  *artifactPin
 		form ledgerpb.InputForm
 	}
 	type unpackedSize struct {
-		byteCount int64
-		err       error
+		checkpoint.Measurement
+		err error
 	}
 	sizes, sizesByInput := map[artifactUse]*unpackedSize{}, map[*ledgerpb.Input]*unpackedSize{}
 	var calls errgroup.Group
@@ -102,7 +102,7 @@ func (s *dataRelay) setUnpackedBytes(ctx context.Context, submissions []*submiss
 				size := &unpackedSize{}
 				sizes[use] = size
 				calls.Go(func() error {
-					size.byteCount, size.err = s.findUnpackedBytes(ctx, use.pin.artifact, use.form)
+					size.Measurement, size.err = s.findMeasurement(ctx, use.pin.artifact, use.form)
 					return nil
 				})
 			}
@@ -113,10 +113,18 @@ func (s *dataRelay) setUnpackedBytes(ctx context.Context, submissions []*submiss
 	for _, entry := range submissions {
 		for input := range listArtifactInputs(entry.Command.Spec) {
 			if size := sizesByInput[input]; size != nil {
-				input.UnpackedBytes = size.byteCount
-				entry.Command.Spec.UnpackedBytes += size.byteCount
+				addMeasurement(entry.Command.Spec, input, size.Measurement)
 				entry.Err = cmp.Or(entry.Err, size.err)
 			}
 		}
+	}
+}
+
+// addMeasurement records the measurement of input in spec.
+func addMeasurement(spec *ledgerpb.Spec, input *ledgerpb.Input, measurement checkpoint.Measurement) {
+	input.UnpackedBytes = measurement.UnpackedBytes
+	spec.UnpackedBytes += measurement.UnpackedBytes
+	if input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE {
+		spec.ImageArchitecture = measurement.Architecture
 	}
 }

@@ -252,6 +252,7 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterArtifactServiceServer(s.gateway, &artifactService{dataRelay: s.data})
 	umbrav1.RegisterOutputServiceServer(s.gateway, &outputService{dataRelay: s.data})
 	agentpb.RegisterInputServiceServer(s.gateway, &inputService{dataRelay: s.data})
+	umbrav1.RegisterPlatformServiceServer(s.gateway, &platformService{directoryCache: s.directoryCache})
 	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{directoryCache: s.directoryCache})
 	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{platformAssigner: s.platforms, publisherWarnings: rate.Sometimes{Interval: time.Minute}})
 	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies, isShardAvailable: s.submissions.IsAvailable})

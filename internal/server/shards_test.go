@@ -220,7 +220,7 @@ func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2", "p1"}}, []uint32{0}},
 		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2"}}, []uint32{1}},
 	} {
-		if actual := submission.ListEligibleShards(server.loadView(), test.spec); !slices.Equal(actual, test.expected) {
+		if actual := new(submission.Router).ListEligibleShards(server.loadView(), test.spec); !slices.Equal(actual, test.expected) {
 			t.Errorf("spec %v: eligible shards = %v, expected %v", test.spec, actual, test.expected)
 		}
 	}

@@ -79,7 +79,7 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 		Tenant: tenant, Quota: limit, Usage: usage, Unknown: isUnknown,
 		Load: &umbrav1.Load{
 			RunningPowerWatts: &load.RunningPowerWatts, ReservedEnergyWattHours: &load.ReservedEnergyWattHours,
-			CriticalPowerWatts: &load.CriticalPowerWatts, LiveTasks: &load.LiveTasks, StorageBytes: &load.StorageBytes,
+			CriticalPowerWatts: &load.CriticalPowerWatts, LiveTasks: &load.LiveTasks, StorageBytes: &load.StorageBytes, Devices: &load.Devices,
 		},
 		Remaining: &umbrav1.Load{
 			RunningPowerWatts:       computeRemaining(limit.RunningPowerWatts, load.RunningPowerWatts),
@@ -87,6 +87,7 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 			CriticalPowerWatts:      computeRemaining(limit.CriticalPowerWatts, load.CriticalPowerWatts),
 			LiveTasks:               computeRemaining(limit.LiveTasks, load.LiveTasks),
 			StorageBytes:            computeRemaining(limit.StorageBytes, load.StorageBytes),
+			Devices:                 computeRemaining(limit.Devices, load.Devices),
 		},
 	}, nil
 }
@@ -191,6 +192,7 @@ func addUsage(total *umbrav1.Usage, part *storepb.Usage) {
 	total.EnergyWattHours += part.GetEnergyJoules() / joulesPerWattHour
 	total.TransferredBytes += part.GetTransferredBytes()
 	total.CpuSeconds += float64(part.GetCpuTime()) / 1000
+	total.DeviceSeconds += part.GetDeviceSeconds()
 	total.PeakMemoryBytes = max(total.PeakMemoryBytes, part.GetPeakMemoryBytes())
 	total.StorageBytes += part.GetStorageBytes()
 }

@@ -52,6 +52,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	case nil:
 		pressure := c.planner.MeasurePressure(result.Time)
 		result.PressurePermille, result.MaxCellPower = pressure.Permille, pressure.MaxCellPower
+		result.CellClasses = c.planner.ListCellClasses()
 		result.HasSchedulableCell = pressure.MaxCellPower > 0
 		result.ExpiryCutoff = state.ComputeRetention(result.Time).ComputeCutoffs().Output
 	case *shardpb.Query_Task:
@@ -71,6 +72,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 			result.Cells = append(result.Cells, &shardpb.CellSummary{Record: cell.Record})
 		}
 	case *shardpb.Query_Cells:
+		result.GapStart, result.GapEnd, _ = state.GetNextGap(kind.Cells, result.Time)
 		listCells(state, kind.Cells, query.IncludeJobs, page, result)
 		c.countDisconnectedCopies(result.Cells)
 	case *shardpb.Query_Object:
@@ -237,6 +239,7 @@ func summarizeCell(cell *ledger.Cell, now int64, stepCount int) *shardpb.CellSum
 		MissingCopyCount: uint32(cell.MissingCopyCount()),
 		ObjectCount:      uint32(cell.ObjectCount()),
 		ReservedStorage:  cell.ReservedStorage,
+		ReservedDevices:  cell.ReservedDevices,
 		ReservedMemory:   cell.ReservedMemory,
 	}
 	for _, step := range cell.Timeline.Steps(now)[:stepCount] {

@@ -58,6 +58,10 @@ func (u *usageTable) countTask(task *ledgerpb.Task, sign int64) *storepb.Usage {
 	}
 	usage.EnergyJoules += float64(sign) * float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
 	usage.TransferredBytes += sign * (task.TransferredBytes + task.Usage.GetInputBytes())
+	if request := task.Spec.GetResources(); request != nil {
+		runSeconds := float64(task.WorkDone+task.DiscardedWork) / float64(task.Spec.Power) / 1000
+		usage.DeviceSeconds += float64(sign*request.Thousandths) / 1000 * runSeconds
+	}
 	usage.CpuTime += sign * task.Usage.GetCpuTime()
 	usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, task.Usage.GetPeakMemoryBytes())
 	return usage

@@ -3,13 +3,15 @@ package timeline
 // Resource identifies one amount of a Load.
 type Resource int8
 
-// The resources. Those before Power index a Footprint, so a countable device needs only a constant there and a name.
+// The resources. Those before Power index a Footprint.
 const (
 	NoResource Resource = iota - 1
 	// Memory and Storage are bytes.
 	Memory
 	Storage
 	Slots
+	// Devices is thousandths of an accelerator.
+	Devices
 	// Power and Heat are milliwatts.
 	Power
 	Heat
@@ -18,7 +20,7 @@ const (
 	FootprintCount = Power
 )
 
-var resourceNames = [ResourceCount]string{Memory: "memory", Storage: "storage", Slots: "slots", Power: "power", Heat: "heat"}
+var resourceNames = [ResourceCount]string{Memory: "memory", Storage: "storage", Slots: "slots", Devices: "devices", Power: "power", Heat: "heat"}
 
 // String returns the resource's name.
 func (r Resource) String() string {

@@ -155,10 +155,14 @@ type Cell struct {
 	// The jobs that are throttled or suspended. ListCells sets this and the next two only with include_jobs.
 	SlowedJobCount uint32 `protobuf:"varint,96,opt,name=slowed_job_count,json=slowedJobCount,proto3" json:"slowed_job_count,omitempty"`
 	// The work that the cell's jobs would repeat if the cell, or its whole platform, were destroyed now.
-	CellRiskWattHours     float64 `protobuf:"fixed64,97,opt,name=cell_risk_watt_hours,json=cellRiskWattHours,proto3" json:"cell_risk_watt_hours,omitempty"`
-	PlatformRiskWattHours float64 `protobuf:"fixed64,98,opt,name=platform_risk_watt_hours,json=platformRiskWattHours,proto3" json:"platform_risk_watt_hours,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	CellRiskWattHours     float64           `protobuf:"fixed64,97,opt,name=cell_risk_watt_hours,json=cellRiskWattHours,proto3" json:"cell_risk_watt_hours,omitempty"`
+	PlatformRiskWattHours float64           `protobuf:"fixed64,98,opt,name=platform_risk_watt_hours,json=platformRiskWattHours,proto3" json:"platform_risk_watt_hours,omitempty"`
+	Labels                map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Devices               *Devices          `protobuf:"bytes,521,opt,name=devices,proto3" json:"devices,omitempty"`
+	// The devices of the jobs that run on the cell or move to it.
+	ReservedDevices float64 `protobuf:"fixed64,522,opt,name=reserved_devices,json=reservedDevices,proto3" json:"reserved_devices,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -471,6 +475,89 @@ func (x *Cell) GetPlatformRiskWattHours() float64 {
 	return 0
 }
 
+func (x *Cell) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Cell) GetDevices() *Devices {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Cell) GetReservedDevices() float64 {
+	if x != nil {
+		return x.ReservedDevices
+	}
+	return 0
+}
+
+// Devices describes the accelerators of one cell.
+type Devices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The most that one device draws.
+	PowerWatts    float64 `protobuf:"fixed64,3,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Devices) Reset() {
+	*x = Devices{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Devices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Devices) ProtoMessage() {}
+
+func (x *Devices) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Devices.ProtoReflect.Descriptor instead.
+func (*Devices) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Devices) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Devices) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Devices) GetPowerWatts() float64 {
+	if x != nil {
+		return x.PowerWatts
+	}
+	return 0
+}
+
 // TimelineStep holds from start until the next step.
 type TimelineStep struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +572,7 @@ type TimelineStep struct {
 
 func (x *TimelineStep) Reset() {
 	*x = TimelineStep{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[1]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +584,7 @@ func (x *TimelineStep) String() string {
 func (*TimelineStep) ProtoMessage() {}
 
 func (x *TimelineStep) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[1]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +597,7 @@ func (x *TimelineStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStep.ProtoReflect.Descriptor instead.
 func (*TimelineStep) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimelineStep) GetStart() *timestamppb.Timestamp {
@@ -557,7 +644,7 @@ type GetCellRequest struct {
 
 func (x *GetCellRequest) Reset() {
 	*x = GetCellRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[2]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +656,7 @@ func (x *GetCellRequest) String() string {
 func (*GetCellRequest) ProtoMessage() {}
 
 func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[2]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +669,7 @@ func (x *GetCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCellRequest.ProtoReflect.Descriptor instead.
 func (*GetCellRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetCellRequest) GetCell() string {
@@ -601,7 +688,7 @@ type GetCellResponse struct {
 
 func (x *GetCellResponse) Reset() {
 	*x = GetCellResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[3]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +700,7 @@ func (x *GetCellResponse) String() string {
 func (*GetCellResponse) ProtoMessage() {}
 
 func (x *GetCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[3]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +713,7 @@ func (x *GetCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCellResponse.ProtoReflect.Descriptor instead.
 func (*GetCellResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetCellResponse) GetCell() *Cell {
@@ -649,7 +736,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[4]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +748,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[4]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +761,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListCellsRequest) GetPlatform() string {
@@ -715,7 +802,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[5]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +814,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[5]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +827,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListCellsResponse) GetCells() []*Cell {
@@ -766,7 +853,7 @@ type DrainCellRequest struct {
 
 func (x *DrainCellRequest) Reset() {
 	*x = DrainCellRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[6]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +865,7 @@ func (x *DrainCellRequest) String() string {
 func (*DrainCellRequest) ProtoMessage() {}
 
 func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[6]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +878,7 @@ func (x *DrainCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellRequest.ProtoReflect.Descriptor instead.
 func (*DrainCellRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainCellRequest) GetCell() string {
@@ -809,7 +896,7 @@ type DrainCellResponse struct {
 
 func (x *DrainCellResponse) Reset() {
 	*x = DrainCellResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[7]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +908,7 @@ func (x *DrainCellResponse) String() string {
 func (*DrainCellResponse) ProtoMessage() {}
 
 func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[7]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +921,7 @@ func (x *DrainCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCellResponse.ProtoReflect.Descriptor instead.
 func (*DrainCellResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 type RestoreCellRequest struct {
@@ -846,7 +933,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[8]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +945,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[8]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +958,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -889,7 +976,7 @@ type RestoreCellResponse struct {
 
 func (x *RestoreCellResponse) Reset() {
 	*x = RestoreCellResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[9]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +988,7 @@ func (x *RestoreCellResponse) String() string {
 func (*RestoreCellResponse) ProtoMessage() {}
 
 func (x *RestoreCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[9]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1001,7 @@ func (x *RestoreCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellResponse.ProtoReflect.Descriptor instead.
 func (*RestoreCellResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 type CordonCellRequest struct {
@@ -926,7 +1013,7 @@ type CordonCellRequest struct {
 
 func (x *CordonCellRequest) Reset() {
 	*x = CordonCellRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1025,7 @@ func (x *CordonCellRequest) String() string {
 func (*CordonCellRequest) ProtoMessage() {}
 
 func (x *CordonCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1038,7 @@ func (x *CordonCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonCellRequest.ProtoReflect.Descriptor instead.
 func (*CordonCellRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CordonCellRequest) GetCell() string {
@@ -969,7 +1056,7 @@ type CordonCellResponse struct {
 
 func (x *CordonCellResponse) Reset() {
 	*x = CordonCellResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1068,7 @@ func (x *CordonCellResponse) String() string {
 func (*CordonCellResponse) ProtoMessage() {}
 
 func (x *CordonCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1081,7 @@ func (x *CordonCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonCellResponse.ProtoReflect.Descriptor instead.
 func (*CordonCellResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 type RetireCellRequest struct {
@@ -1006,7 +1093,7 @@ type RetireCellRequest struct {
 
 func (x *RetireCellRequest) Reset() {
 	*x = RetireCellRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1105,7 @@ func (x *RetireCellRequest) String() string {
 func (*RetireCellRequest) ProtoMessage() {}
 
 func (x *RetireCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1118,7 @@ func (x *RetireCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireCellRequest.ProtoReflect.Descriptor instead.
 func (*RetireCellRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireCellRequest) GetCell() string {
@@ -1049,7 +1136,7 @@ type RetireCellResponse struct {
 
 func (x *RetireCellResponse) Reset() {
 	*x = RetireCellResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1148,7 @@ func (x *RetireCellResponse) String() string {
 func (*RetireCellResponse) ProtoMessage() {}
 
 func (x *RetireCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1161,7 @@ func (x *RetireCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireCellResponse.ProtoReflect.Descriptor instead.
 func (*RetireCellResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 // MaintenanceWindow is the time [start, end).
@@ -1088,7 +1175,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1187,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1200,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MaintenanceWindow) GetStart() *timestamppb.Timestamp {
@@ -1140,7 +1227,7 @@ type ScheduleMaintenanceRequest struct {
 
 func (x *ScheduleMaintenanceRequest) Reset() {
 	*x = ScheduleMaintenanceRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1239,7 @@ func (x *ScheduleMaintenanceRequest) String() string {
 func (*ScheduleMaintenanceRequest) ProtoMessage() {}
 
 func (x *ScheduleMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1252,7 @@ func (x *ScheduleMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*ScheduleMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScheduleMaintenanceRequest) GetCell() string {
@@ -1190,7 +1277,7 @@ type ScheduleMaintenanceResponse struct {
 
 func (x *ScheduleMaintenanceResponse) Reset() {
 	*x = ScheduleMaintenanceResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1289,7 @@ func (x *ScheduleMaintenanceResponse) String() string {
 func (*ScheduleMaintenanceResponse) ProtoMessage() {}
 
 func (x *ScheduleMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1302,7 @@ func (x *ScheduleMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*ScheduleMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{16}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 type CancelMaintenanceRequest struct {
@@ -1227,7 +1314,7 @@ type CancelMaintenanceRequest struct {
 
 func (x *CancelMaintenanceRequest) Reset() {
 	*x = CancelMaintenanceRequest{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1326,7 @@ func (x *CancelMaintenanceRequest) String() string {
 func (*CancelMaintenanceRequest) ProtoMessage() {}
 
 func (x *CancelMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1339,7 @@ func (x *CancelMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*CancelMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{17}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelMaintenanceRequest) GetCell() string {
@@ -1270,7 +1357,7 @@ type CancelMaintenanceResponse struct {
 
 func (x *CancelMaintenanceResponse) Reset() {
 	*x = CancelMaintenanceResponse{}
-	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1369,7 @@ func (x *CancelMaintenanceResponse) String() string {
 func (*CancelMaintenanceResponse) ProtoMessage() {}
 
 func (x *CancelMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
+	mi := &file_umbra_v1_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,14 +1382,14 @@ func (x *CancelMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*CancelMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{18}
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\f\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x0e\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -1348,7 +1435,18 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x12safe_to_switch_off\x18_ \x01(\bR\x0fsafeToSwitchOff\x12(\n" +
 	"\x10slowed_job_count\x18` \x01(\rR\x0eslowedJobCount\x12/\n" +
 	"\x14cell_risk_watt_hours\x18a \x01(\x01R\x11cellRiskWattHours\x127\n" +
-	"\x18platform_risk_watt_hours\x18b \x01(\x01R\x15platformRiskWattHours\"\xf8\x01\n" +
+	"\x18platform_risk_watt_hours\x18b \x01(\x01R\x15platformRiskWattHours\x123\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x1a.umbra.v1.Cell.LabelsEntryR\x06labels\x12,\n" +
+	"\adevices\x18\x89\x04 \x01(\v2\x11.umbra.v1.DevicesR\adevices\x12*\n" +
+	"\x10reserved_devices\x18\x8a\x04 \x01(\x01R\x0freservedDevices\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
+	"\aDevices\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1f\n" +
+	"\vpower_watts\x18\x03 \x01(\x01R\n" +
+	"powerWatts\"\xf8\x01\n" +
 	"\fTimelineStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12*\n" +
 	"\x11power_limit_watts\x18\x02 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +
@@ -1424,61 +1522,65 @@ func file_umbra_v1_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_umbra_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_umbra_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_umbra_v1_fleet_proto_goTypes = []any{
 	(CellState)(0),                      // 0: umbra.v1.CellState
 	(*Cell)(nil),                        // 1: umbra.v1.Cell
-	(*TimelineStep)(nil),                // 2: umbra.v1.TimelineStep
-	(*GetCellRequest)(nil),              // 3: umbra.v1.GetCellRequest
-	(*GetCellResponse)(nil),             // 4: umbra.v1.GetCellResponse
-	(*ListCellsRequest)(nil),            // 5: umbra.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),           // 6: umbra.v1.ListCellsResponse
-	(*DrainCellRequest)(nil),            // 7: umbra.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),           // 8: umbra.v1.DrainCellResponse
-	(*RestoreCellRequest)(nil),          // 9: umbra.v1.RestoreCellRequest
-	(*RestoreCellResponse)(nil),         // 10: umbra.v1.RestoreCellResponse
-	(*CordonCellRequest)(nil),           // 11: umbra.v1.CordonCellRequest
-	(*CordonCellResponse)(nil),          // 12: umbra.v1.CordonCellResponse
-	(*RetireCellRequest)(nil),           // 13: umbra.v1.RetireCellRequest
-	(*RetireCellResponse)(nil),          // 14: umbra.v1.RetireCellResponse
-	(*MaintenanceWindow)(nil),           // 15: umbra.v1.MaintenanceWindow
-	(*ScheduleMaintenanceRequest)(nil),  // 16: umbra.v1.ScheduleMaintenanceRequest
-	(*ScheduleMaintenanceResponse)(nil), // 17: umbra.v1.ScheduleMaintenanceResponse
-	(*CancelMaintenanceRequest)(nil),    // 18: umbra.v1.CancelMaintenanceRequest
-	(*CancelMaintenanceResponse)(nil),   // 19: umbra.v1.CancelMaintenanceResponse
-	(*timestamppb.Timestamp)(nil),       // 20: google.protobuf.Timestamp
+	(*Devices)(nil),                     // 2: umbra.v1.Devices
+	(*TimelineStep)(nil),                // 3: umbra.v1.TimelineStep
+	(*GetCellRequest)(nil),              // 4: umbra.v1.GetCellRequest
+	(*GetCellResponse)(nil),             // 5: umbra.v1.GetCellResponse
+	(*ListCellsRequest)(nil),            // 6: umbra.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),           // 7: umbra.v1.ListCellsResponse
+	(*DrainCellRequest)(nil),            // 8: umbra.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),           // 9: umbra.v1.DrainCellResponse
+	(*RestoreCellRequest)(nil),          // 10: umbra.v1.RestoreCellRequest
+	(*RestoreCellResponse)(nil),         // 11: umbra.v1.RestoreCellResponse
+	(*CordonCellRequest)(nil),           // 12: umbra.v1.CordonCellRequest
+	(*CordonCellResponse)(nil),          // 13: umbra.v1.CordonCellResponse
+	(*RetireCellRequest)(nil),           // 14: umbra.v1.RetireCellRequest
+	(*RetireCellResponse)(nil),          // 15: umbra.v1.RetireCellResponse
+	(*MaintenanceWindow)(nil),           // 16: umbra.v1.MaintenanceWindow
+	(*ScheduleMaintenanceRequest)(nil),  // 17: umbra.v1.ScheduleMaintenanceRequest
+	(*ScheduleMaintenanceResponse)(nil), // 18: umbra.v1.ScheduleMaintenanceResponse
+	(*CancelMaintenanceRequest)(nil),    // 19: umbra.v1.CancelMaintenanceRequest
+	(*CancelMaintenanceResponse)(nil),   // 20: umbra.v1.CancelMaintenanceResponse
+	nil,                                 // 21: umbra.v1.Cell.LabelsEntry
+	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
 }
 var file_umbra_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.Cell.state:type_name -> umbra.v1.CellState
-	2,  // 1: umbra.v1.Cell.timeline:type_name -> umbra.v1.TimelineStep
-	15, // 2: umbra.v1.Cell.maintenance_windows:type_name -> umbra.v1.MaintenanceWindow
-	20, // 3: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
-	1,  // 4: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
-	1,  // 5: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
-	20, // 6: umbra.v1.MaintenanceWindow.start:type_name -> google.protobuf.Timestamp
-	20, // 7: umbra.v1.MaintenanceWindow.end:type_name -> google.protobuf.Timestamp
-	15, // 8: umbra.v1.ScheduleMaintenanceRequest.window:type_name -> umbra.v1.MaintenanceWindow
-	3,  // 9: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
-	5,  // 10: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
-	7,  // 11: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
-	9,  // 12: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
-	11, // 13: umbra.v1.FleetService.CordonCell:input_type -> umbra.v1.CordonCellRequest
-	13, // 14: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
-	16, // 15: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
-	18, // 16: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
-	4,  // 17: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
-	6,  // 18: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
-	8,  // 19: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
-	10, // 20: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
-	12, // 21: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
-	14, // 22: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
-	17, // 23: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
-	19, // 24: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 1: umbra.v1.Cell.timeline:type_name -> umbra.v1.TimelineStep
+	16, // 2: umbra.v1.Cell.maintenance_windows:type_name -> umbra.v1.MaintenanceWindow
+	21, // 3: umbra.v1.Cell.labels:type_name -> umbra.v1.Cell.LabelsEntry
+	2,  // 4: umbra.v1.Cell.devices:type_name -> umbra.v1.Devices
+	22, // 5: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
+	1,  // 6: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
+	1,  // 7: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
+	22, // 8: umbra.v1.MaintenanceWindow.start:type_name -> google.protobuf.Timestamp
+	22, // 9: umbra.v1.MaintenanceWindow.end:type_name -> google.protobuf.Timestamp
+	16, // 10: umbra.v1.ScheduleMaintenanceRequest.window:type_name -> umbra.v1.MaintenanceWindow
+	4,  // 11: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
+	6,  // 12: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
+	8,  // 13: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
+	10, // 14: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
+	12, // 15: umbra.v1.FleetService.CordonCell:input_type -> umbra.v1.CordonCellRequest
+	14, // 16: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
+	17, // 17: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
+	19, // 18: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
+	5,  // 19: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
+	7,  // 20: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
+	9,  // 21: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
+	11, // 22: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
+	13, // 23: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
+	15, // 24: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
+	18, // 25: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
+	20, // 26: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_fleet_proto_init() }
@@ -1492,7 +1594,7 @@ func file_umbra_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_fleet_proto_rawDesc), len(file_umbra_v1_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

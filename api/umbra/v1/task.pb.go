@@ -242,40 +242,46 @@ const (
 	ReasonCode_REASON_CODE_DEPENDENCY_FAILED        ReasonCode = 81
 	ReasonCode_REASON_CODE_TASK_UPDATED             ReasonCode = 82
 	ReasonCode_REASON_CODE_TASK_REQUEUED            ReasonCode = 83
+	ReasonCode_REASON_CODE_INSUFFICIENT_DEVICES     ReasonCode = 520
+	ReasonCode_REASON_CODE_REQUIREMENTS_UNMET       ReasonCode = 521
+	ReasonCode_REASON_CODE_POWER_BELOW_DEVICES      ReasonCode = 522
 )
 
 // Enum value maps for ReasonCode.
 var (
 	ReasonCode_name = map[int32]string{
-		0:  "REASON_CODE_UNSPECIFIED",
-		1:  "REASON_CODE_WITHIN_BUDGET",
-		2:  "REASON_CODE_INSUFFICIENT_POWER",
-		3:  "REASON_CODE_INSUFFICIENT_HEAT",
-		4:  "REASON_CODE_INSUFFICIENT_STORAGE",
-		5:  "REASON_CODE_INSUFFICIENT_MEMORY",
-		6:  "REASON_CODE_INSUFFICIENT_BANDWIDTH",
-		7:  "REASON_CODE_INSUFFICIENT_JOB_SLOTS",
-		8:  "REASON_CODE_EXCEEDS_CELL_CAPACITY",
-		9:  "REASON_CODE_DEADLINE_UNREACHABLE",
-		10: "REASON_CODE_NO_ELIGIBLE_CELL",
-		11: "REASON_CODE_QUOTA_EXCEEDED",
-		12: "REASON_CODE_APPROVAL_REQUIRED",
-		13: "REASON_CODE_APPROVAL_DENIED",
-		14: "REASON_CODE_APPROVAL_EXPIRED",
-		15: "REASON_CODE_LIMIT_REDUCED",
-		16: "REASON_CODE_PREEMPTED",
-		17: "REASON_CODE_CELL_EVACUATED",
-		18: "REASON_CODE_CELL_LOST",
-		19: "REASON_CODE_INSTANCE_RESTARTED",
-		20: "REASON_CODE_RESERVATION_EXTENDED",
-		21: "REASON_CODE_REBALANCED",
-		22: "REASON_CODE_ADMISSION_PAUSED",
-		23: "REASON_CODE_LEDGER_RESTORED",
-		24: "REASON_CODE_CELL_UNREACHABLE",
-		80: "REASON_CODE_WAITING_FOR_DEPENDENCIES",
-		81: "REASON_CODE_DEPENDENCY_FAILED",
-		82: "REASON_CODE_TASK_UPDATED",
-		83: "REASON_CODE_TASK_REQUEUED",
+		0:   "REASON_CODE_UNSPECIFIED",
+		1:   "REASON_CODE_WITHIN_BUDGET",
+		2:   "REASON_CODE_INSUFFICIENT_POWER",
+		3:   "REASON_CODE_INSUFFICIENT_HEAT",
+		4:   "REASON_CODE_INSUFFICIENT_STORAGE",
+		5:   "REASON_CODE_INSUFFICIENT_MEMORY",
+		6:   "REASON_CODE_INSUFFICIENT_BANDWIDTH",
+		7:   "REASON_CODE_INSUFFICIENT_JOB_SLOTS",
+		8:   "REASON_CODE_EXCEEDS_CELL_CAPACITY",
+		9:   "REASON_CODE_DEADLINE_UNREACHABLE",
+		10:  "REASON_CODE_NO_ELIGIBLE_CELL",
+		11:  "REASON_CODE_QUOTA_EXCEEDED",
+		12:  "REASON_CODE_APPROVAL_REQUIRED",
+		13:  "REASON_CODE_APPROVAL_DENIED",
+		14:  "REASON_CODE_APPROVAL_EXPIRED",
+		15:  "REASON_CODE_LIMIT_REDUCED",
+		16:  "REASON_CODE_PREEMPTED",
+		17:  "REASON_CODE_CELL_EVACUATED",
+		18:  "REASON_CODE_CELL_LOST",
+		19:  "REASON_CODE_INSTANCE_RESTARTED",
+		20:  "REASON_CODE_RESERVATION_EXTENDED",
+		21:  "REASON_CODE_REBALANCED",
+		22:  "REASON_CODE_ADMISSION_PAUSED",
+		23:  "REASON_CODE_LEDGER_RESTORED",
+		24:  "REASON_CODE_CELL_UNREACHABLE",
+		80:  "REASON_CODE_WAITING_FOR_DEPENDENCIES",
+		81:  "REASON_CODE_DEPENDENCY_FAILED",
+		82:  "REASON_CODE_TASK_UPDATED",
+		83:  "REASON_CODE_TASK_REQUEUED",
+		520: "REASON_CODE_INSUFFICIENT_DEVICES",
+		521: "REASON_CODE_REQUIREMENTS_UNMET",
+		522: "REASON_CODE_POWER_BELOW_DEVICES",
 	}
 	ReasonCode_value = map[string]int32{
 		"REASON_CODE_UNSPECIFIED":              0,
@@ -307,6 +313,9 @@ var (
 		"REASON_CODE_DEPENDENCY_FAILED":        81,
 		"REASON_CODE_TASK_UPDATED":             82,
 		"REASON_CODE_TASK_REQUEUED":            83,
+		"REASON_CODE_INSUFFICIENT_DEVICES":     520,
+		"REASON_CODE_REQUIREMENTS_UNMET":       521,
+		"REASON_CODE_POWER_BELOW_DEVICES":      522,
 	}
 )
 
@@ -342,28 +351,30 @@ type Resource int32
 
 const (
 	Resource_RESOURCE_UNSPECIFIED Resource = 0
-	Resource_RESOURCE_POWER       Resource = 1 // watts
-	Resource_RESOURCE_HEAT        Resource = 2 // watts
-	Resource_RESOURCE_STORAGE     Resource = 3 // bytes
-	Resource_RESOURCE_MEMORY      Resource = 4 // bytes
-	Resource_RESOURCE_BANDWIDTH   Resource = 5 // bytes per second
-	Resource_RESOURCE_TIME        Resource = 6 // seconds
-	Resource_RESOURCE_JOB_SLOTS   Resource = 7 // jobs
-	Resource_RESOURCE_ENERGY      Resource = 8 // watt-seconds
+	Resource_RESOURCE_POWER       Resource = 1   // watts
+	Resource_RESOURCE_HEAT        Resource = 2   // watts
+	Resource_RESOURCE_STORAGE     Resource = 3   // bytes
+	Resource_RESOURCE_MEMORY      Resource = 4   // bytes
+	Resource_RESOURCE_BANDWIDTH   Resource = 5   // bytes per second
+	Resource_RESOURCE_TIME        Resource = 6   // seconds
+	Resource_RESOURCE_JOB_SLOTS   Resource = 7   // jobs
+	Resource_RESOURCE_ENERGY      Resource = 8   // watt-seconds
+	Resource_RESOURCE_DEVICES     Resource = 520 // devices
 )
 
 // Enum value maps for Resource.
 var (
 	Resource_name = map[int32]string{
-		0: "RESOURCE_UNSPECIFIED",
-		1: "RESOURCE_POWER",
-		2: "RESOURCE_HEAT",
-		3: "RESOURCE_STORAGE",
-		4: "RESOURCE_MEMORY",
-		5: "RESOURCE_BANDWIDTH",
-		6: "RESOURCE_TIME",
-		7: "RESOURCE_JOB_SLOTS",
-		8: "RESOURCE_ENERGY",
+		0:   "RESOURCE_UNSPECIFIED",
+		1:   "RESOURCE_POWER",
+		2:   "RESOURCE_HEAT",
+		3:   "RESOURCE_STORAGE",
+		4:   "RESOURCE_MEMORY",
+		5:   "RESOURCE_BANDWIDTH",
+		6:   "RESOURCE_TIME",
+		7:   "RESOURCE_JOB_SLOTS",
+		8:   "RESOURCE_ENERGY",
+		520: "RESOURCE_DEVICES",
 	}
 	Resource_value = map[string]int32{
 		"RESOURCE_UNSPECIFIED": 0,
@@ -375,6 +386,7 @@ var (
 		"RESOURCE_TIME":        6,
 		"RESOURCE_JOB_SLOTS":   7,
 		"RESOURCE_ENERGY":      8,
+		"RESOURCE_DEVICES":     520,
 	}
 )
 
@@ -568,7 +580,11 @@ type TaskSpec struct {
 	// The request IDs of tasks of the group that must succeed before this one starts.
 	DependsOn []string `protobuf:"bytes,81,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// SubmitTaskArray sets it.
-	Array         *ArrayElement `protobuf:"bytes,82,opt,name=array,proto3" json:"array,omitempty"`
+	Array *ArrayElement `protobuf:"bytes,82,opt,name=array,proto3" json:"array,omitempty"`
+	// The labels that the job's cell must have. Every cell has "arch", and "network" with "true" or "false".
+	Requirements map[string]string `protobuf:"bytes,520,rep,name=requirements,proto3" json:"requirements,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// One kind of device, such as "gpu", with a whole number or a fraction of one device. min_power_watts must exceed their draw.
+	Resources     map[string]float64 `protobuf:"bytes,521,rep,name=resources,proto3" json:"resources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +815,20 @@ func (x *TaskSpec) GetDependsOn() []string {
 func (x *TaskSpec) GetArray() *ArrayElement {
 	if x != nil {
 		return x.Array
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetRequirements() map[string]string {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetResources() map[string]float64 {
+	if x != nil {
+		return x.Resources
 	}
 	return nil
 }
@@ -1852,7 +1882,9 @@ type Task struct {
 	NeededBy     *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32                 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	// The job has outlasted its duration, and reservation is a lease that any other task may shorten.
-	Leased        bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
+	Leased bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
+	// The devices of cell that the instance uses.
+	DeviceIndexes []uint32 `protobuf:"varint,520,rep,packed,name=device_indexes,json=deviceIndexes,proto3" json:"device_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2132,12 +2164,18 @@ func (x *Task) GetLeased() bool {
 	return false
 }
 
+func (x *Task) GetDeviceIndexes() []uint32 {
+	if x != nil {
+		return x.DeviceIndexes
+	}
+	return nil
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x88\n" +
-	"\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\f\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -2171,10 +2209,18 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x05group\x18P \x01(\tR\x05group\x12\x1d\n" +
 	"\n" +
 	"depends_on\x18Q \x03(\tR\tdependsOn\x12,\n" +
-	"\x05array\x18R \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x1a9\n" +
+	"\x05array\x18R \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x12I\n" +
+	"\frequirements\x18\x88\x04 \x03(\v2$.umbra.v1.TaskSpec.RequirementsEntryR\frequirements\x12@\n" +
+	"\tresources\x18\x89\x04 \x03(\v2!.umbra.v1.TaskSpec.ResourcesEntryR\tresources\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11RequirementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eResourcesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\b\n" +
 	"\x06driverB\r\n" +
 	"\v_heat_watts\"8\n" +
 	"\fArrayElement\x12\x14\n" +
@@ -2268,7 +2314,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xa0\r\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xc8\r\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2311,7 +2357,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdict\x127\n" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
-	"\x06leased\x18] \x01(\bR\x06leasedB\f\n" +
+	"\x06leased\x18] \x01(\bR\x06leased\x12&\n" +
+	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexesB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -2335,7 +2382,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\xe9\a\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*\xdb\b\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -2367,7 +2414,10 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"$REASON_CODE_WAITING_FOR_DEPENDENCIES\x10P\x12!\n" +
 	"\x1dREASON_CODE_DEPENDENCY_FAILED\x10Q\x12\x1c\n" +
 	"\x18REASON_CODE_TASK_UPDATED\x10R\x12\x1d\n" +
-	"\x19REASON_CODE_TASK_REQUEUED\x10S*\xce\x01\n" +
+	"\x19REASON_CODE_TASK_REQUEUED\x10S\x12%\n" +
+	" REASON_CODE_INSUFFICIENT_DEVICES\x10\x88\x04\x12#\n" +
+	"\x1eREASON_CODE_REQUIREMENTS_UNMET\x10\x89\x04\x12$\n" +
+	"\x1fREASON_CODE_POWER_BELOW_DEVICES\x10\x8a\x04*\xe5\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRESOURCE_POWER\x10\x01\x12\x11\n" +
@@ -2377,7 +2427,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x12RESOURCE_BANDWIDTH\x10\x05\x12\x11\n" +
 	"\rRESOURCE_TIME\x10\x06\x12\x16\n" +
 	"\x12RESOURCE_JOB_SLOTS\x10\a\x12\x13\n" +
-	"\x0fRESOURCE_ENERGY\x10\b*\xb6\x01\n" +
+	"\x0fRESOURCE_ENERGY\x10\b\x12\x15\n" +
+	"\x10RESOURCE_DEVICES\x10\x88\x04*\xb6\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -2404,7 +2455,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
@@ -2430,72 +2481,76 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(*Move)(nil),                  // 21: umbra.v1.Move
 	(*Task)(nil),                  // 22: umbra.v1.Task
 	nil,                           // 23: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 24: umbra.v1.ExecJob.EnvEntry
-	nil,                           // 25: umbra.v1.ExecJob.SecretsEntry
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	nil,                           // 24: umbra.v1.TaskSpec.RequirementsEntry
+	nil,                           // 25: umbra.v1.TaskSpec.ResourcesEntry
+	nil,                           // 26: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 27: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	26, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	27, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	28, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	29, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	26, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	27, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	28, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	29, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
 	23, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
 	11, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	26, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	28, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
 	9,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
 	10, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
 	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	26, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	28, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
 	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
-	24, // 13: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	25, // 14: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	27, // 15: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 16: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 17: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	27, // 18: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	27, // 19: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 20: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	27, // 21: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 22: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	27, // 23: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	13, // 24: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	14, // 25: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	15, // 26: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	16, // 27: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	12, // 28: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
-	27, // 29: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	27, // 30: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	27, // 31: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	20, // 32: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	27, // 33: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	18, // 34: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 35: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	17, // 36: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 37: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	27, // 38: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	27, // 39: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	27, // 40: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	18, // 41: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	19, // 42: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	26, // 43: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	21, // 44: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 45: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	19, // 46: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	26, // 47: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	26, // 48: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	26, // 49: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	26, // 50: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	26, // 51: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	26, // 52: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	12, // 53: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	27, // 54: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	24, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
+	25, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
+	26, // 15: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	27, // 16: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	29, // 17: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 18: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 19: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	29, // 20: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	29, // 21: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 22: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	29, // 23: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 24: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	29, // 25: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	13, // 26: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	14, // 27: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	15, // 28: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	16, // 29: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	12, // 30: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	29, // 31: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	29, // 32: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	29, // 33: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	20, // 34: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	29, // 35: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	18, // 36: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	2,  // 37: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	17, // 38: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 39: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	29, // 40: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	29, // 41: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	29, // 42: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	18, // 43: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	19, // 44: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	28, // 45: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	21, // 46: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 47: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	19, // 48: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	28, // 49: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	28, // 50: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	28, // 51: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	28, // 52: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	28, // 53: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	28, // 54: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	12, // 55: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	29, // 56: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2515,7 +2570,7 @@ func file_umbra_v1_task_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,9 @@ type Quota struct {
 	Weight    int64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	LiveTasks int64 `protobuf:"varint,5,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
 	// Limit on the total size of the tenant's artifacts. Checkpoints and results do not count.
-	StorageBytes  int64 `protobuf:"varint,6,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	StorageBytes int64 `protobuf:"varint,6,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	// Limit on the devices, of any kind, of the tasks that hold a reservation.
+	Devices       float64 `protobuf:"fixed64,520,opt,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Quota) GetStorageBytes() int64 {
 	return 0
 }
 
+func (x *Quota) GetDevices() float64 {
+	if x != nil {
+		return x.Devices
+	}
+	return 0
+}
+
 // Load is an amount of each quantity that a Quota limits.
 type Load struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -119,6 +128,7 @@ type Load struct {
 	CriticalPowerWatts      *float64               `protobuf:"fixed64,3,opt,name=critical_power_watts,json=criticalPowerWatts,proto3,oneof" json:"critical_power_watts,omitempty"`
 	LiveTasks               *int64                 `protobuf:"varint,4,opt,name=live_tasks,json=liveTasks,proto3,oneof" json:"live_tasks,omitempty"`
 	StorageBytes            *int64                 `protobuf:"varint,5,opt,name=storage_bytes,json=storageBytes,proto3,oneof" json:"storage_bytes,omitempty"`
+	Devices                 *float64               `protobuf:"fixed64,520,opt,name=devices,proto3,oneof" json:"devices,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -188,6 +198,13 @@ func (x *Load) GetStorageBytes() int64 {
 	return 0
 }
 
+func (x *Load) GetDevices() float64 {
+	if x != nil && x.Devices != nil {
+		return *x.Devices
+	}
+	return 0
+}
+
 // Usage is a tenant's total over its finished tasks. It outlives their retention.
 type Usage struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -203,8 +220,10 @@ type Usage struct {
 	// The measured CPU time of the programs, and the highest memory of any one.
 	CpuSeconds      float64 `protobuf:"fixed64,9,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	PeakMemoryBytes int64   `protobuf:"varint,10,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The devices of each task, times its run time at full power.
+	DeviceSeconds float64 `protobuf:"fixed64,520,opt,name=device_seconds,json=deviceSeconds,proto3" json:"device_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -303,6 +322,13 @@ func (x *Usage) GetCpuSeconds() float64 {
 func (x *Usage) GetPeakMemoryBytes() int64 {
 	if x != nil {
 		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetDeviceSeconds() float64 {
+	if x != nil {
+		return x.DeviceSeconds
 	}
 	return 0
 }
@@ -780,7 +806,7 @@ var File_umbra_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\x1a google/protobuf/field_mask.proto\"\x82\x02\n" +
+	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\x1a google/protobuf/field_mask.proto\"\x9d\x02\n" +
 	"\x05Quota\x12.\n" +
 	"\x13running_power_watts\x18\x01 \x01(\x01R\x11runningPowerWatts\x12;\n" +
 	"\x1areserved_energy_watt_hours\x18\x02 \x01(\x01R\x17reservedEnergyWattHours\x120\n" +
@@ -788,19 +814,23 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x03R\x06weight\x12\x1d\n" +
 	"\n" +
 	"live_tasks\x18\x05 \x01(\x03R\tliveTasks\x12#\n" +
-	"\rstorage_bytes\x18\x06 \x01(\x03R\fstorageBytes\"\xf3\x02\n" +
+	"\rstorage_bytes\x18\x06 \x01(\x03R\fstorageBytes\x12\x19\n" +
+	"\adevices\x18\x88\x04 \x01(\x01R\adevices\"\x9f\x03\n" +
 	"\x04Load\x123\n" +
 	"\x13running_power_watts\x18\x01 \x01(\x01H\x00R\x11runningPowerWatts\x88\x01\x01\x12@\n" +
 	"\x1areserved_energy_watt_hours\x18\x02 \x01(\x01H\x01R\x17reservedEnergyWattHours\x88\x01\x01\x125\n" +
 	"\x14critical_power_watts\x18\x03 \x01(\x01H\x02R\x12criticalPowerWatts\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"live_tasks\x18\x04 \x01(\x03H\x03R\tliveTasks\x88\x01\x01\x12(\n" +
-	"\rstorage_bytes\x18\x05 \x01(\x03H\x04R\fstorageBytes\x88\x01\x01B\x16\n" +
+	"\rstorage_bytes\x18\x05 \x01(\x03H\x04R\fstorageBytes\x88\x01\x01\x12\x1e\n" +
+	"\adevices\x18\x88\x04 \x01(\x01H\x05R\adevices\x88\x01\x01B\x16\n" +
 	"\x14_running_power_wattsB\x1d\n" +
 	"\x1b_reserved_energy_watt_hoursB\x17\n" +
 	"\x15_critical_power_wattsB\r\n" +
 	"\v_live_tasksB\x10\n" +
-	"\x0e_storage_bytes\"\x86\x03\n" +
+	"\x0e_storage_bytesB\n" +
+	"\n" +
+	"\b_devices\"\xae\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -813,7 +843,8 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\t \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
 	"\x11peak_memory_bytes\x18\n" +
-	" \x01(\x03R\x0fpeakMemoryBytes\"Q\n" +
+	" \x01(\x03R\x0fpeakMemoryBytes\x12&\n" +
+	"\x0edevice_seconds\x18\x88\x04 \x01(\x01R\rdeviceSeconds\"Q\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
 	"\x0eexistence_only\x18\x02 \x01(\bR\rexistenceOnly\"\xe5\x01\n" +

@@ -245,11 +245,14 @@ class Client:
         return self._list_matching_tasks(task_filter | ({"group": group} if group else {}))
 
     def _list_matching_tasks(self, task_filter: Message, deadline: float = math.inf) -> Iterator[Task]:
+        request = {"filter": task_filter, "pageSize": PAGE_SIZE}
+        return map(Task.from_message, self._list_items("TaskService/ListTasks", request, "tasks", deadline))
+
+    def _list_items(self, method: str, request: Message, key: str, deadline: float = math.inf) -> Iterator[Message]:
         page_token = ""
         while True:
-            request = {"filter": task_filter, "pageSize": PAGE_SIZE, "pageToken": page_token}
-            page = self._transport.call("TaskService/ListTasks", request, deadline=deadline)
-            yield from map(Task.from_message, page.get("tasks", []))
+            page = self._transport.call(method, request | {"pageToken": page_token}, deadline=deadline)
+            yield from page.get(key, [])
             if not (page_token := page.get("nextPageToken", "")):
                 return
 
@@ -370,6 +373,10 @@ class Client:
                 tasks += self._list_matching_tasks(task_filter, deadline)
         unread_ids = set(request_ids) - {task.request_id for task in tasks}
         return [*tasks, *chain.from_iterable(map_concurrently(read_task, unread_ids))]
+
+    def list_platforms(self) -> list[Message]:
+        """Return the API's JSON of each platform: its cells' labels and devices, its next eclipse and link gap."""
+        return list(self._list_items("PlatformService/ListPlatforms", {}, "platforms"))
 
     def get_cell(self, cell: str) -> Message:
         """Return the API's JSON of a cell. This and the other calls on cells need an operator's token."""

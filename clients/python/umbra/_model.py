@@ -123,12 +123,16 @@ class TaskSpec:
     """The request IDs of tasks of the group that must succeed first."""
     input_tasks: Sequence[str] = ()
     """Like depends_on, and the job finds the outputs of each in /umbra/inputs/ID/."""
+    requirements: Mapping[str, str] = field(default_factory=dict)
+    """The labels that the job's cell must have, such as {"network": "true"}."""
+    resources: Mapping[str, float] = field(default_factory=dict)
+    """The devices that the job needs, such as {"gpu": 0.5}."""
     _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         for name in ("command", "platforms", "cells", "output_paths", "depends_on", "input_tasks"):
             object.__setattr__(self, name, list_strings(name, getattr(self, name)))
-        for name in ("env", "secrets", "labels", "inputs"):
+        for name in ("env", "secrets", "labels", "inputs", "requirements", "resources"):
             object.__setattr__(self, name, dict(getattr(self, name)))
         if self.synthetic == bool(self.command):
             raise ValueError("a TaskSpec needs either command or synthetic=True")
@@ -164,6 +168,8 @@ class TaskSpec:
             "platforms": list_strings("platforms", self.platforms),
             "cells": list_strings("cells", self.cells),
             "labels": dict(self.labels),
+            "requirements": dict(self.requirements),
+            "resources": dict(self.resources),
             "inputs": [{"artifact": artifact, "path": path} for path, artifact in self.inputs.items()]
             + [{"task": request_id} for request_id in list_strings("input_tasks", self.input_tasks)],
             "group": self.group,

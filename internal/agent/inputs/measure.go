@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"archive/tar"
+	"bufio"
 	"context"
 	"io"
 	"os"
@@ -17,23 +18,29 @@ func measureArchive(ctx context.Context, archivePath string, archiveBytes int64,
 		return 0, err
 	}
 	defer file.Close()
-	return MeasureContent(ctx, file, archiveBytes, hasLayers)
+	totalBytes, _, err := MeasureContent(ctx, file, archiveBytes, hasLayers)
+	return totalBytes, err
 }
 
 // MeasureContent returns the storage that unpacking an archive takes at its peak, and writes nothing. It counts every
 // file of an image that is a tar archive as one layer, and follows no symlink, so an unusual archive may need more.
-func MeasureContent(ctx context.Context, archive io.Reader, archiveBytes int64, hasLayers bool) (totalBytes int64, err error) {
+// architecture is set for an image that has exactly one.
+func MeasureContent(ctx context.Context, archive io.Reader, archiveBytes int64, hasLayers bool) (totalBytes int64, architecture string, err error) {
+	architectures := architectureSet{}
 	limit := unpackLimit{computeUnpackedLimit(archiveBytes), func(byteCount int64) error {
 		totalBytes += byteCount
 		return nil
 	}}
 	outer, layers := &extractor{limit: limit, requiresEndMarker: true}, &extractor{limit: limit}
 	err = outer.measureStream(ctx, archive, func(content io.Reader) {
-		if hasLayers {
-			_ = layers.measureStream(ctx, content, func(io.Reader) {}) // The file may be no layer. Unpacking reports a malformed one.
+		if !hasLayers {
+			return
+		}
+		if buffered := bufio.NewReader(content); !architectures.addDocument(buffered) {
+			_ = layers.measureStream(ctx, buffered, func(io.Reader) {}) // The file may be no layer. Unpacking reports a malformed one.
 		}
 	})
-	return totalBytes, err
+	return totalBytes, architectures.getOnlyArchitecture(), err
 }
 
 // measureStream charges the entries of a tar stream and the directories that they imply, and passes each file with content to visitFile.

@@ -968,10 +968,11 @@ type Reply struct {
 	// For a query with include_sha256.
 	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// For a measurement, as in Measurement.
-	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	IsMeasuring   bool  `protobuf:"varint,151,opt,name=is_measuring,json=isMeasuring,proto3" json:"is_measuring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnpackedBytes     int64  `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
+	IsMeasuring       bool   `protobuf:"varint,151,opt,name=is_measuring,json=isMeasuring,proto3" json:"is_measuring,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1044,6 +1045,13 @@ func (x *Reply) GetUnpackedBytes() int64 {
 		return x.UnpackedBytes
 	}
 	return 0
+}
+
+func (x *Reply) GetImageArchitecture() string {
+	if x != nil {
+		return x.ImageArchitecture
+	}
+	return ""
 }
 
 func (x *Reply) GetIsMeasuring() bool {
@@ -1362,14 +1370,15 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x17lists_empty_directories\x18\x05 \x01(\bR\x15listsEmptyDirectoriesJ\x04\b\x04\x10\x05\"f\n" +
 	"\bFileList\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\x12+\n" +
-	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xb4\x02\n" +
+	"\x11empty_directories\x18\x02 \x03(\fR\x10emptyDirectories\"\xe4\x02\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
 	"\x04tree\x18\x03 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x04tree\x125\n" +
 	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12\"\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
+	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\x12\"\n" +
 	"\fis_measuring\x18\x97\x01 \x01(\bR\visMeasuringJ\x06\b\x98\x01\x10\x99\x01\"i\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +

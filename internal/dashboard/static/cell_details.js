@@ -4,7 +4,7 @@ import { callMethod, listTasks } from "./api.js";
 import { createStepChart } from "./chart.js";
 import { describeConditions, describeLimit } from "./conditions.js";
 import { createCallButton, createElement, createFields, createHeading, createLink, createTable } from "./dom.js";
-import { createBadge, formatBytes, formatQuantity, formatTime, formatWattHours, formatWatts } from "./format.js";
+import { createBadge, formatBytes, formatPairs, formatQuantity, formatTime, formatWattHours, formatWatts } from "./format.js";
 import { createCloseLink, createStateBadge, createTaskLink, describeGrant, LIVE_STATES } from "./tasks.js";
 
 const MAX_LISTED_TASKS = 60;
@@ -34,6 +34,8 @@ export async function loadCellDetails(name) {
       Heat: `${formatWatts(cell.reservedHeatWatts)} of ${describeLimit(cell.heatLimitWatts, cell.ratedHeatWatts)}`,
       Storage: `${formatBytes(cell.reservedStorageBytes)} of ${formatBytes(cell.storageBytes)}, copies of ${formatQuantity(cell.copyCount, "object")}`,
       "Work at risk": cell.jobCount && `${formatWattHours(cell.cellRiskWattHours)} with the cell, ${formatWattHours(cell.platformRiskWattHours)} with its platform`,
+      Devices: cell.devices && `${cell.reservedDevices ?? 0} of ${cell.devices.count} ${cell.devices.kind}`,
+      Labels: formatPairs(cell.labels),
       Conditions: describeConditions(cell),
       Quarantine: cell.quarantineReason,
       Maintenance: cell.maintenanceWindows?.map(({ start, end }) => createElement("div", {}, `${formatTime(start)} to ${formatTime(end)}`)),

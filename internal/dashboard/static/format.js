@@ -53,3 +53,5 @@ export function formatShortfall({ resource, requested, available } = {}) {
   }[getShortName(resource)] ?? formatCount;
   return `${formatEnum(resource)}: ${format(requested)} requested, ${format(available)} available`;
 }
+
+export const formatPairs = (map = {}) => Object.entries(map).map((pair) => pair.join("=")).join(", ");

@@ -4,7 +4,7 @@ import { callMethod, getLogTail } from "./api.js";
 import { createStepChart } from "./chart.js";
 import { createElement, createFields, createHeading } from "./dom.js";
 import {
-  createBadge, formatBytes, formatCommand, formatCount, formatDistance, formatEnum, formatQuantity, formatSeconds, formatShortfall, formatTime,
+  createBadge, formatBytes, formatPairs, formatCommand, formatCount, formatDistance, formatEnum, formatQuantity, formatSeconds, formatShortfall, formatTime,
   formatWattHours, formatWatts,
 } from "./format.js";
 import {
@@ -108,7 +108,9 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       "Waits for": isWaiting && describeWait(outlook.reason),
       "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
       Command: formatCommand(spec.exec?.command),
-      Labels: Object.entries(spec.labels ?? {}).map((pair) => pair.join("=")).join(", "),
+      Labels: formatPairs(spec.labels),
+      Requires: formatPairs(spec.requirements),
+      Devices: formatPairs(spec.resources),
       Deadline: formatTime(spec.deadline),
       Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt),
       Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved

@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
+	"github.com/kobalt-orbital/umbra/internal/driver/device"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -40,6 +41,8 @@ type Config struct {
 	PrivateDirectories []string
 	// EngineDirectory holds what process mode keeps across restarts. Empty disables that mode.
 	EngineDirectory string
+	// Devices is nil for a cell without accelerators.
+	Devices *device.Pool
 }
 
 // Driver implements [driver.Driver].
@@ -168,11 +171,12 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		variables[jobapi.ArrayIndexVariable] = fmt.Sprint(element.Index)
 		variables[jobapi.ArraySizeVariable] = fmt.Sprint(element.Size)
 	}
+	mounts := map[string]string{sandboxInputDirectory: job.InputDirectory}
+	d.addDeviceAccess(job, variables, mounts)
 	var environment []string
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		environment = append(environment, name+"="+variables[name])
 	}
-	mounts := map[string]string{sandboxInputDirectory: job.InputDirectory}
 	for inputPath, source := range job.InputSources {
 		mounts[path.Join(sandboxInputDirectory, inputPath)] = source
 	}

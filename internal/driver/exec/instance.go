@@ -13,6 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/device"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/driver/mailbox"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
@@ -42,6 +43,8 @@ type instance struct {
 	workingDirectory string
 	// process is nil without the engine.
 	process *processMode
+	// devices is nil for a job without any.
+	devices *device.Claim
 	// stopRequests waits for the job's requests in progress.
 	stopRequests func()
 	// hasExhaustionError is set once a call of the job, or its save, has failed because the agent lacked a resource.
@@ -67,6 +70,11 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 			i.releaseResources()
 		}
 	}()
+	if job.Task.Spec.Resources != nil {
+		if i.devices, err = d.config.Devices.ClaimDevices(ctx, job.Task); err != nil {
+			return nil, fmt.Errorf("%w: %w", driver.ErrHostFault, err)
+		}
+	}
 	spec := d.buildSandboxSpec(job)
 	var imageErr error
 	i.process, imageErr = d.prepareProcessMode(job, &spec)
@@ -145,10 +153,16 @@ func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err err
 func (i *instance) applyShare(share float64, isHeld bool) {
 	i.sandbox.SetHeld(isHeld)
 	i.sandbox.SetShare(share)
+	if i.devices != nil {
+		i.devices.SetRunning(share > 0, i.endForDeviceDraw)
+	}
 }
 
 // releaseResources waits for the last writes to the result directory.
 func (i *instance) releaseResources() {
+	if i.devices != nil {
+		i.devices.Release()
+	}
 	if i.stopRequests != nil {
 		i.stopRequests()
 	}

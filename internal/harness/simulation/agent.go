@@ -135,7 +135,7 @@ func (a *agent) openSession(target, relay *server) {
 	a.sendRequest(&agentpb.SessionRequest{Shard: uint32(c.shard.id), HeldRecords: heldRecords, Registrations: []*ledgerpb.Registration{{
 		AwaitsSchedule: true,
 		Cell:           c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
-		Agent: &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes},
+		Agent: addCapabilities(c.name, &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes}),
 	}}})
 }
 

@@ -130,6 +130,7 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	}
 	if w.demandsMemory {
 		spec.MemoryBytes = memoryBytes / 100 * world.DrawOne[int64](w.World, 0, 30, 60, 90)
+		addRequirements(spec)
 	}
 	if w.DrawPercent(30) {
 		w.addProgram(spec)

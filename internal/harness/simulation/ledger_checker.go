@@ -143,6 +143,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	for _, name := range slices.Compact(changedCells) {
 		l.checkBudget(l.cells[name])
 		l.checkMemory(name)
+		l.checkCapabilities(name)
 	}
 	l.checkRestoreEnd(transaction)
 	if l.contention != nil {

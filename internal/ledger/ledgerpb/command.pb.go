@@ -1656,9 +1656,10 @@ type CommitArtifact struct {
 	Content  *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// As Object.unpacked_bytes.
-	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnpackedBytes     int64  `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
+	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitArtifact) Reset() {
@@ -1710,6 +1711,13 @@ func (x *CommitArtifact) GetUnpackedBytes() int64 {
 		return x.UnpackedBytes
 	}
 	return 0
+}
+
+func (x *CommitArtifact) GetImageArchitecture() string {
+	if x != nil {
+		return x.ImageArchitecture
+	}
+	return ""
 }
 
 // Result is the answer to a command.
@@ -1921,11 +1929,12 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\x9c\x01\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\xcc\x01\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +
-	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\"\xe9\x01\n" +
+	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
+	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\"\xe9\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

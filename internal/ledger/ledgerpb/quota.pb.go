@@ -51,7 +51,9 @@ type Quota struct {
 	Revision uint64          `protobuf:"varint,244,opt,name=revision,proto3" json:"revision,omitempty"`
 	Ceilings []*QuotaCeiling `protobuf:"bytes,245,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
 	// The servers are reclaiming quota for a waiter of this shard, which therefore evicts no task itself while it has slack.
-	HasClaim      bool `protobuf:"varint,246,opt,name=has_claim,json=hasClaim,proto3" json:"has_claim,omitempty"`
+	HasClaim bool `protobuf:"varint,246,opt,name=has_claim,json=hasClaim,proto3" json:"has_claim,omitempty"`
+	// Limit on the thousandths of devices of the tasks that hold a reservation.
+	Devices       int64 `protobuf:"varint,520,opt,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Quota) GetHasClaim() bool {
 		return x.HasClaim
 	}
 	return false
+}
+
+func (x *Quota) GetDevices() int64 {
+	if x != nil {
+		return x.Devices
+	}
+	return 0
 }
 
 // QuotaVector is a ledger.QuotaAmount. Missing elements are 0.
@@ -797,7 +806,7 @@ var File_ledger_ledgerpb_quota_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1bledger/ledgerpb/quota.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xfb\x04\n" +
+	"\x1bledger/ledgerpb/quota.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x96\x05\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
@@ -815,7 +824,8 @@ const file_ledger_ledgerpb_quota_proto_rawDesc = "" +
 	"\x06offset\x18\xf3\x01 \x01(\v2\x19.umbra.ledger.QuotaVectorR\x06offset\x12\x1b\n" +
 	"\brevision\x18\xf4\x01 \x01(\x04R\brevision\x127\n" +
 	"\bceilings\x18\xf5\x01 \x03(\v2\x1a.umbra.ledger.QuotaCeilingR\bceilings\x12\x1c\n" +
-	"\thas_claim\x18\xf6\x01 \x01(\bR\bhasClaimJ\x04\b\n" +
+	"\thas_claim\x18\xf6\x01 \x01(\bR\bhasClaim\x12\x19\n" +
+	"\adevices\x18\x88\x04 \x01(\x03R\adevicesJ\x04\b\n" +
 	"\x10\v\"'\n" +
 	"\vQuotaVector\x12\x18\n" +
 	"\aamounts\x18\x01 \x03(\x12R\aamounts\"v\n" +

@@ -49,6 +49,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Devices != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Devices))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasClaim {
 		i--
 		if m.HasClaim {
@@ -840,6 +847,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.HasClaim {
 		n += 3
 	}
+	if m.Devices != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Devices))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1506,6 +1516,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasClaim = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)
+			}
+			m.Devices = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Devices |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,7 @@ var shortfallCauses = [timeline.ResourceCount]Cause{
 	timeline.Heat:    {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, Resource: umbrav1.Resource_RESOURCE_HEAT},
 	timeline.Memory:  {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, Resource: umbrav1.Resource_RESOURCE_MEMORY},
 	timeline.Storage: {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE, Resource: umbrav1.Resource_RESOURCE_STORAGE},
+	timeline.Devices: {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_DEVICES, Resource: umbrav1.Resource_RESOURCE_DEVICES},
 	timeline.Slots:   {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, Resource: umbrav1.Resource_RESOURCE_JOB_SLOTS},
 }
 

@@ -110,8 +110,8 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
 			// Another task may have taken the memory that a job has only leased, or has released at its exit or its eviction.
-			hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && task.Spec.MemoryBytes > 0
-			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec) {
+			hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && ledger.HasExclusiveFootprint(task.Spec)
+			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec) && task.DeviceMask>>registration.Agent.GetDevices().GetCount() == 0 {
 				lifecycle.FenceInstance(now, task)
 			} else {
 				lifecycle.ReleaseCell(now, task)

@@ -66,6 +66,9 @@ func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) b
 		if !shortfall.IsFound() {
 			shortfall, getRelief = immediateFootprint.FindShortfall(vacancy), c.getImmediateRelief
 		}
+		if !shortfall.IsFound() && occupation.Load.Get(timeline.Devices) > 0 {
+			shortfall = c.findDeviceShortfall(task, occupation)
+		}
 		if !shortfall.IsFound() {
 			return true
 		}
@@ -133,10 +136,10 @@ func (c *Plan) countEvictions() {
 	}
 }
 
-// findVacancyEnd returns until when a running candidate can stay without taking memory that is reserved for another task.
+// findVacancyEnd returns until when a running candidate can stay without taking memory or devices that are reserved for another task.
 func (c *Plan) findVacancyEnd(candidate *candidateTask) int64 {
 	occupation := c.getOccupation(candidate)
-	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: timeline.Forever, Load: timeline.NewLoad(timeline.Memory, occupation.Load.Get(timeline.Memory))})
+	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: timeline.Forever, Load: ledger.GetExclusiveFootprint(occupation.Load)})
 	return end
 }
 

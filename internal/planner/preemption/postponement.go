@@ -3,6 +3,7 @@ package preemption
 import (
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -31,7 +32,7 @@ func (c *Plan) postponeTasks(group []*candidateTask) {
 func (c *Plan) newCandidateDemand(candidate *candidateTask, finishMargin int64) timeline.Demand {
 	demand := c.host.NewDemand(c.now, candidate.task)
 	demand.End -= finishMargin
-	if candidate.task.Spec.MemoryBytes > 0 && len(c.Incoming) > 0 {
+	if ledger.HasExclusiveFootprint(candidate.task.Spec) && len(c.Incoming) > 0 {
 		demand.End = min(demand.End, c.findVacancyEnd(candidate))
 	}
 	return demand

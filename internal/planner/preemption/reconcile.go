@@ -22,6 +22,8 @@ type reconciliation struct {
 	// windows are the advance reservations on the cell, in order of start.
 	windows   []claimant
 	occupants []occupant
+	// devices has the instances without a lease, and then the leases that stay.
+	devices ledger.DeviceTable
 }
 
 // claimant is a task that needs footprint from start on.
@@ -80,7 +82,7 @@ func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledge
 
 // allotCell returns the occupants of cell after transaction. Each gets what the reservations and the occupants before it leave.
 func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) []occupant {
-	r := reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy()}
+	r := reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy(), devices: make(ledger.DeviceTable, cell.Record.Agent.GetDevices().GetCount())}
 	r.budget.CopyFrom(&cell.Timeline, r.now)
 	for _, record := range transaction.Cells {
 		if record.Name == cell.Name {
@@ -169,6 +171,9 @@ func (r *reconciliation) countTask(task *ledgerpb.Task, sign int64) timeline.Loa
 // addTask lists task, which the budget contains, if it is a window or an occupant.
 func (r *reconciliation) addTask(task *ledgerpb.Task) {
 	name := r.cell.Name
+	if task.Spec.Resources != nil && (task.Lease == nil || task.Cell != name) {
+		r.devices.AddTask(task, ledger.GetDeviceMask(task, name))
+	}
 	if ledger.IsRevocable(task) && task.Cell == name {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
 		r.vacancy = r.vacancy.Plus(ledger.GetInstanceFootprint(task.Spec))
@@ -204,6 +209,12 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 	for _, arrival := range r.arrivals {
 		if shortfall := arrival.findShortfall(footprint, r.vacancy); shortfall.IsFound() && task.Lease != nil {
 			o.footprintClaim = newClaim(CausePreemption, arrival.task.Id, shortfall)
+			return
+		}
+	}
+	if task.Lease != nil && task.Spec.Resources != nil {
+		if claim, isClaimed := r.findDeviceClaim(task); isClaimed {
+			o.footprintClaim = claim
 			return
 		}
 	}

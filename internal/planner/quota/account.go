@@ -39,9 +39,9 @@ func NewAccount(state *ledger.State, tenant string) Account {
 	}
 }
 
-// IsLimited reports whether the tenant has a limit on its power or its work.
+// IsLimited reports whether the tenant has a limit on its power, its work or its devices.
 func (a *Account) IsLimited() bool {
-	return min(a.Total[ledger.QuotaPower], a.Total[ledger.QuotaWork]) != ledger.UnlimitedQuota
+	return min(a.Total[ledger.QuotaPower], a.Total[ledger.QuotaWork], a.Total[ledger.QuotaDevices]) != ledger.UnlimitedQuota
 }
 
 // GetHeld returns what the tenant's tasks and artifacts hold on this shard.
@@ -77,11 +77,14 @@ func (a *Account) NeedsBalance() bool {
 	return len(a.record.GetCeilings()) > 0 || !a.GetHeld().ExcessOver(a.Share).IsZero()
 }
 
-// DescribeExcess returns the cause of a wait if the power or the work of demand exceeds free.
+// DescribeExcess returns the cause of a wait if the power, the devices or the work of demand exceed free.
 func DescribeExcess(demand, free ledger.QuotaAmount) (lifecycle.Cause, bool) {
 	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 	if power, freePower := demand[ledger.QuotaPower], free[ledger.QuotaPower]; power > freePower {
 		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, power, max(0, freePower)), true
+	}
+	if devices, freeDevices := demand[ledger.QuotaDevices], max(0, free[ledger.QuotaDevices]); devices > freeDevices {
+		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_DEVICES, devices, freeDevices), true
 	}
 	if work, freeWork := demand[ledger.QuotaWork], free[ledger.QuotaWork]; work > freeWork {
 		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, ledger.ToMicrojoules(work), ledger.ToMicrojoules(max(0, freeWork))), true
@@ -89,7 +92,7 @@ func DescribeExcess(demand, free ledger.QuotaAmount) (lifecycle.Cause, bool) {
 	return lifecycle.Cause{}, false
 }
 
-// selectReservable returns the dimensions of amount for which a task waits: its power and its work.
+// selectReservable returns the dimensions of amount for which a task waits: its power, its work and its devices.
 func selectReservable(amount ledger.QuotaAmount) ledger.QuotaAmount {
-	return ledger.QuotaAmount{ledger.QuotaPower: amount[ledger.QuotaPower], ledger.QuotaWork: amount[ledger.QuotaWork]}
+	return ledger.QuotaAmount{ledger.QuotaPower: amount[ledger.QuotaPower], ledger.QuotaWork: amount[ledger.QuotaWork], ledger.QuotaDevices: amount[ledger.QuotaDevices]}
 }

@@ -38,6 +38,7 @@ func copyRecord(state *ledger.State, tenant string) *ledgerpb.Quota {
 // replaceLimits gives record the limits, the weight and the version of own.
 func replaceLimits(record, own *ledgerpb.Quota) {
 	record.RunningPower, record.ReservedWork, record.CriticalPower = own.RunningPower, own.ReservedWork, own.CriticalPower
+	record.Devices = own.Devices
 	record.LiveTasks, record.StorageBytes, record.Weight, record.Version = own.LiveTasks, own.StorageBytes, own.Weight, own.Version
 }
 

@@ -36,7 +36,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			if old.UnpackedBytes > 0 || kind.Commit.UnpackedBytes == 0 || !proto.Equal(old.Content, kind.Commit.Content) {
 				return &ledgerpb.Result{Object: old}
 			}
-			object.UnpackedBytes = kind.Commit.UnpackedBytes
+			object.UnpackedBytes, object.ImageArchitecture = kind.Commit.UnpackedBytes, kind.Commit.ImageArchitecture
 			break
 		}
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
@@ -45,7 +45,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		object.ExpiresAt = now + m.getObjectRetention()
-		object.UnpackedBytes = kind.Commit.UnpackedBytes
+		object.UnpackedBytes, object.ImageArchitecture = kind.Commit.UnpackedBytes, kind.Commit.ImageArchitecture
 	case *ledgerpb.ArtifactCommand_PinUntil:
 		if old.Content == nil {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)

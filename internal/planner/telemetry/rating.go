@@ -98,7 +98,7 @@ func (s *RatingSet) summarize() {
 
 // ComputeRating returns the rating of one cell.
 func ComputeRating(cell *ledgerpb.Cell) timeline.Load {
-	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
+	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Devices: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
 	if cell.Agent != nil {
 		rating = ledger.GetCapacity(cell)
 	}

@@ -48,6 +48,8 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		DuplicateAgent:       describeDuplicate(cell.DuplicateAgent),
 		ExecUnavailable:      cell.Agent.GetExecUnavailable(),
 		Limiter:              cell.Agent.GetLimiter(),
+		Labels:               ledger.ToLabelMap(cell.Agent.GetLabels()),
+		Devices:              toAPIDevices(cell.Agent.GetDevices()),
 		ProcessEngine:        describeEngine(cell.Agent.GetEngine()),
 		ProcessUnavailable:   cell.Agent.GetEngineUnavailable(),
 		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
@@ -83,6 +85,7 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, page *shardpb.Que
 	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
 	cell.PlatformRiskWattHours = float64(summary.PlatformRiskWork) / microjoulesPerWattHour
 	cell.ReservedStorageBytes = summary.ReservedStorage
+	cell.ReservedDevices = ToDeviceCount(summary.ReservedDevices)
 	for index, step := range summary.Timeline {
 		converted := toAPITimelineStep(summary.Record, step, max(step.Start, now))
 		if index == 0 {

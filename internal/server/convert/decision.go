@@ -17,6 +17,9 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY:    "no eligible cell has enough free memory",
 	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH: "the backplane lacks the bandwidth for the task's transfers",
 	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS: "every eligible cell holds its maximum number of tasks",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_DEVICES:   "no eligible cell has enough free devices",
+	umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET:     "no cell that the task or its group may use has the required labels and devices, and the architecture of its image",
+	umbrav1.ReasonCode_REASON_CODE_POWER_BELOW_DEVICES:    "the task's power and lowest power must exceed the draw of its devices",
 	umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY:  "the task is too large for any eligible cell",
 	umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE:   "the task cannot finish by its deadline",
 	umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL:       "no connected cell may run the task",
@@ -140,6 +143,8 @@ func findUnit(resource umbrav1.Resource) (symbol string, scale float64) {
 		return "Ws", 1e6
 	case umbrav1.Resource_RESOURCE_BANDWIDTH:
 		return "bytes/s", 1
+	case umbrav1.Resource_RESOURCE_DEVICES:
+		return "devices", 1e3
 	case umbrav1.Resource_RESOURCE_JOB_SLOTS:
 		return "tasks", 1
 	default:

@@ -121,7 +121,7 @@ func ToLedgerCancellation(request *umbrav1.CancelTasksRequest, tenant string) (*
 	c.CheckLength("group", request.Group, MaxIdentifierBytes)
 	c.CheckLength("request_id_prefix", request.RequestIdPrefix, MaxIdentifierBytes)
 	converted := &ledgerpb.Cancellation{Tenant: tenant, Group: request.Group, RequestIdPrefix: request.RequestIdPrefix}
-	for _, key := range slices.Sorted(maps.Keys(c.checkLabels("labels", request.Labels))) {
+	for _, key := range slices.Sorted(maps.Keys(c.CheckLabels("labels", request.Labels))) {
 		converted.Labels = append(converted.Labels, key, request.Labels[key])
 	}
 	return converted, c.err

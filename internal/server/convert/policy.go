@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -28,6 +29,7 @@ func (c *Checker) ConvertQuota(field, tenant string, quota *umbrav1.Quota) *ledg
 		Tenant:        tenant,
 		RunningPower:  c.ConvertWatts(field+".running_power_watts", quota.GetRunningPowerWatts(), maxQuotaWatts),
 		ReservedWork:  c.scaleQuantity(field+".reserved_energy_watt_hours", quota.GetReservedEnergyWattHours(), maxQuotaWattHours, microjoulesPerWattHour),
+		Devices:       c.scaleQuantity(field+".devices", quota.GetDevices(), maxQuotaDevices, ledger.WholeDevice),
 		CriticalPower: c.ConvertWatts(field+".critical_power_watts", quota.GetCriticalPowerWatts(), maxQuotaWatts),
 		Weight:        c.CheckRange(field+".weight", quota.GetWeight(), maxWeight),
 		LiveTasks:     c.CheckRange(field+".live_tasks", quota.GetLiveTasks(), maxQuotaTasks),
@@ -40,6 +42,7 @@ func ToAPIQuota(quota *ledgerpb.Quota) *umbrav1.Quota {
 	return &umbrav1.Quota{
 		RunningPowerWatts:       toWatts(quota.GetRunningPower()),
 		ReservedEnergyWattHours: float64(quota.GetReservedWork()) / microjoulesPerWattHour,
+		Devices:                 ToDeviceCount(quota.GetDevices()),
 		CriticalPowerWatts:      toWatts(quota.GetCriticalPower()),
 		Weight:                  quota.GetWeight(),
 		LiveTasks:               quota.GetLiveTasks(),
@@ -106,7 +109,7 @@ func ToAPIPolicy(policy *ledgerpb.Policy) *umbrav1.Policy {
 // indexQuotaFields returns the fields of quota by their names in the API.
 func indexQuotaFields(quota *ledgerpb.Quota) map[string]*int64 {
 	return map[string]*int64{
-		"running_power_watts": &quota.RunningPower, "reserved_energy_watt_hours": &quota.ReservedWork, "critical_power_watts": &quota.CriticalPower,
+		"running_power_watts": &quota.RunningPower, "reserved_energy_watt_hours": &quota.ReservedWork, "critical_power_watts": &quota.CriticalPower, "devices": &quota.Devices,
 		"weight": &quota.Weight, "live_tasks": &quota.LiveTasks, "storage_bytes": &quota.StorageBytes,
 	}
 }

@@ -51,7 +51,7 @@ func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
 		ForbidSuspension: spec.ForbidSuspension,
 		Platforms:        c.checkNames("spec.platforms", spec.Platforms),
 		Cells:            c.checkNames("spec.cells", spec.Cells),
-		Labels:           c.checkLabels("spec.labels", spec.Labels),
+		Labels:           c.CheckLabels("spec.labels", spec.Labels),
 	}
 	c.checkPriority("spec.priority", spec.Priority)
 	c.convertPipeline(spec, converted)
@@ -59,6 +59,7 @@ func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
 	c.convertTimes(spec, converted)
 	c.convertDriver(spec, converted)
 	c.convertResumption(spec, converted)
+	c.convertRequirements(spec, converted)
 	return converted, c.err
 }
 
@@ -174,7 +175,8 @@ func (c *Checker) checkNames(field string, names []string) []string {
 	return names
 }
 
-func (c *Checker) checkLabels(field string, labels map[string]string) map[string]string {
+// CheckLabels checks the number and the sizes of labels, and returns them.
+func (c *Checker) CheckLabels(field string, labels map[string]string) map[string]string {
 	c.CheckCount(field, len(labels), maxLabels)
 	for key, value := range labels {
 		if key == "" || len(key) > maxLabelBytes || len(value) > maxLabelBytes {
@@ -202,6 +204,8 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		Cells:              spec.Cells,
 		EarliestStart:      ToTimestamp(spec.EarliestStart),
 		Labels:             spec.Labels,
+		Requirements:       ledger.ToLabelMap(spec.Requirements),
+		Resources:          toAPIResources(spec.Resources),
 		OutputPaths:        spec.OutputPaths,
 		MemoryBytes:        spec.MemoryBytes,
 		MaxAttempts:        int32(spec.MaxAttempts),

@@ -73,6 +73,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		EnergyWattHours:    (float64(ledger.EstimateWorkDone(task, now)) + float64(task.DiscardedWork)) / microjoulesPerWattHour,
 		TransferredBytes:   task.TransferredBytes + task.Usage.GetInputBytes(),
 		CpuTime:            toDuration(task.Usage.GetCpuTime()),
+		DeviceIndexes:      ledger.ListDeviceIndexes(ledger.GetDeviceMask(task, task.Cell)),
 		PeakMemoryBytes:    task.Usage.GetPeakMemoryBytes(),
 		Verdict:            convertVerdict(task.Verdict),
 	}
@@ -153,7 +154,7 @@ func ToStoreFilter(filter *umbrav1.TaskFilter, tenant string) (*storepb.TaskFilt
 	var c Checker
 	converted := &storepb.TaskFilter{
 		Tenant: tenant, Outcomes: filter.GetOutcomes(), Cell: filter.GetCell(),
-		Labels: c.checkLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
+		Labels: c.CheckLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
 		RequestIdPrefix: filter.GetRequestIdPrefix(), RequestIdSubstring: filter.GetRequestIdSubstring(), Group: filter.GetGroup(),
 	}
 	c.CheckLength("filter.request_id_prefix", converted.RequestIdPrefix, MaxIdentifierBytes)

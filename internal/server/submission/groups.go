@@ -223,6 +223,9 @@ func (r *Router) recoverOrChooseOwner(ctx context.Context, group groupName, memb
 
 // chooseGroupOwner returns the shard for a new group with members.
 func (r *Router) chooseGroupOwner(ctx context.Context, group groupName, members []*Entry) (uint32, error) {
+	if err := r.refreshCapabilities(ctx, members); err != nil {
+		return 0, err
+	}
 	current, first := r.LoadView(), members[0].Command
 	// A later member may have data. Pins count before preferences do.
 	shards := []uint32{0}
@@ -231,8 +234,9 @@ func (r *Router) chooseGroupOwner(ctx context.Context, group groupName, members 
 	}
 	for _, entry := range members {
 		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
+		shards = narrowShards(shards, r.listCapableShards(current, entry.Command.Spec))
 	}
-	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
+	shards = narrowShards(narrowShards(shards, current.StorageShards), r.ListEligibleShards(current, first.Spec))
 	err := r.probeUnlessAnyHasCells(ctx, shards)
 	return r.chooseGroupShard(group, shards), err
 }

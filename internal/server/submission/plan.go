@@ -28,9 +28,12 @@ func (r *Router) PlanSubmission(ctx context.Context, submit *ledgerpb.SubmitComm
 		}
 		return r.Shards.Execute(ctx, owner, command)
 	}
+	if err := r.refreshCapabilities(ctx, entries); err != nil {
+		return nil, err
+	}
 	var home uint32
 	current, route := r.LoadView(), copyWithoutRoute(submit)
-	if eligible := ListEligibleShards(current, submit.Spec); len(eligible) > 0 {
+	if eligible := r.ListEligibleShards(current, submit.Spec); len(eligible) > 0 {
 		home, _ = r.SelectShard(eligible, submit.Spec.MinPower)
 	}
 	r.routeSubmission(current, route, home)

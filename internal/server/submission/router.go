@@ -58,6 +58,7 @@ func IgnoreFinished([]*Entry) {}
 // SubmitToHomes returns once each of submissions has been passed to finish.
 func (r *Router) SubmitToHomes(ctx context.Context, submissions []*Entry, finish FinishFunc) {
 	r.refreshUnknownPlatforms(ctx, submissions)
+	submissions = r.refuseUnroutable(ctx, submissions, finish)
 	current := r.LoadView()
 	for _, entry := range submissions {
 		entry.destination = current.FindHomes(entry.Command.Tenant, entry.Command.RequestId)

@@ -29,6 +29,8 @@ type shardHealth struct {
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
 	ledgerTime             atomic.Int64
+	// cellClasses is nil before the first probe.
+	cellClasses atomic.Pointer[[]*ledgerpb.CellClass]
 }
 
 // rank orders the shards for a task that needs minPower, best first.
@@ -45,6 +47,7 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 	health.isAvailable.Store(result != nil)
 	if result != nil {
 		health.ledgerTime.Store(result.Time)
+		health.cellClasses.Store(&result.CellClasses)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
 		health.hasCells.Store(result.MaxCellPower > 0 || result.Reconciling)
@@ -105,7 +108,7 @@ func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.Submi
 		submit.ForwardTo = submit.GroupOwner
 		return
 	}
-	eligible := ListEligibleShards(current, submit.Spec)
+	eligible := r.ListEligibleShards(current, submit.Spec)
 	if len(eligible) == 0 {
 		return
 	}
@@ -139,12 +142,15 @@ func (r *Router) SelectShard(shards []uint32, minPower int64, excluded ...uint32
 }
 
 // ListEligibleShards returns the shards that own a platform that spec allows.
-// It narrows them to storageShards if the job has data, and then to the owners
+// It narrows them to those that meet its requirements, to storageShards if the job has data, and then to the owners
 // of preferred cells, unless that leaves none. The result must not be modified.
-func ListEligibleShards(v *directory.View, spec *ledgerpb.Spec) []uint32 {
+func (r *Router) ListEligibleShards(v *directory.View, spec *ledgerpb.Spec) []uint32 {
 	shards := v.PopulatedShards
 	if len(spec.Platforms) > 0 {
 		shards = listOwners(v, spec.Platforms)
+	}
+	if capable := r.listCapableShards(v, spec); capable != nil {
+		shards = narrowShards(shards, capable)
 	}
 	if ledger.NeedsObject(spec) && len(v.StorageShards) < len(v.PopulatedShards) {
 		shards = narrowShards(shards, v.StorageShards)

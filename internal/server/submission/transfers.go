@@ -47,7 +47,7 @@ func (r *Router) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 		return nil, cmp.Or(err, conflict)
 	}
 	pointer := stored.Tasks[0]
-	eligible := ListEligibleShards(current, submit.Spec)
+	eligible := r.ListEligibleShards(current, submit.Spec)
 	if submit.GroupOwner != nil {
 		eligible = []uint32{*submit.GroupOwner}
 	} else if len(eligible) == 0 {

@@ -639,8 +639,13 @@ type QueryResult struct {
 	FeedSequence uint64   `protobuf:"varint,341,opt,name=feed_sequence,json=feedSequence,proto3" json:"feed_sequence,omitempty"`
 	// The time of a restore that still waits for an inventory, or 0.
 	PendingRestoreTime int64 `protobuf:"varint,126,opt,name=pending_restore_time,json=pendingRestoreTime,proto3" json:"pending_restore_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set with max_cell_power.
+	CellClasses []*ledgerpb.CellClass `protobuf:"bytes,520,rep,name=cell_classes,json=cellClasses,proto3" json:"cell_classes,omitempty"`
+	// For the cells of one platform, its present or next planned gap, or 0.
+	GapStart      int64 `protobuf:"varint,521,opt,name=gap_start,json=gapStart,proto3" json:"gap_start,omitempty"`
+	GapEnd        int64 `protobuf:"varint,522,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -841,6 +846,27 @@ func (x *QueryResult) GetPendingRestoreTime() int64 {
 	return 0
 }
 
+func (x *QueryResult) GetCellClasses() []*ledgerpb.CellClass {
+	if x != nil {
+		return x.CellClasses
+	}
+	return nil
+}
+
+func (x *QueryResult) GetGapStart() int64 {
+	if x != nil {
+		return x.GapStart
+	}
+	return 0
+}
+
+func (x *QueryResult) GetGapEnd() int64 {
+	if x != nil {
+		return x.GapEnd
+	}
+	return 0
+}
+
 // CellSummary is a cell's record with the totals that other records imply.
 type CellSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -859,6 +885,7 @@ type CellSummary struct {
 	SlowedJobCount   uint32 `protobuf:"varint,90,opt,name=slowed_job_count,json=slowedJobCount,proto3" json:"slowed_job_count,omitempty"`
 	CellRiskWork     int64  `protobuf:"varint,91,opt,name=cell_risk_work,json=cellRiskWork,proto3" json:"cell_risk_work,omitempty"`
 	PlatformRiskWork int64  `protobuf:"varint,92,opt,name=platform_risk_work,json=platformRiskWork,proto3" json:"platform_risk_work,omitempty"`
+	ReservedDevices  int64  `protobuf:"varint,520,opt,name=reserved_devices,json=reservedDevices,proto3" json:"reserved_devices,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -966,6 +993,13 @@ func (x *CellSummary) GetCellRiskWork() int64 {
 func (x *CellSummary) GetPlatformRiskWork() int64 {
 	if x != nil {
 		return x.PlatformRiskWork
+	}
+	return 0
+}
+
+func (x *CellSummary) GetReservedDevices() int64 {
+	if x != nil {
+		return x.ReservedDevices
 	}
 	return 0
 }
@@ -1195,7 +1229,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\x81\a\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\x81\a\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1232,7 +1266,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb5\b\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xaa\t\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1259,7 +1293,10 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x12\"\n" +
 	"\ffeed_batches\x18\xd4\x02 \x03(\fR\vfeedBatches\x12$\n" +
 	"\rfeed_sequence\x18\xd5\x02 \x01(\x04R\ffeedSequence\x120\n" +
-	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTimeJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xcf\x03\n" +
+	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTime\x12;\n" +
+	"\fcell_classes\x18\x88\x04 \x03(\v2\x17.umbra.ledger.CellClassR\vcellClasses\x12\x1c\n" +
+	"\tgap_start\x18\x89\x04 \x01(\x03R\bgapStart\x12\x18\n" +
+	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xfb\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1272,7 +1309,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x12missing_copy_count\x18\b \x01(\rR\x10missingCopyCount\x12(\n" +
 	"\x10slowed_job_count\x18Z \x01(\rR\x0eslowedJobCount\x12$\n" +
 	"\x0ecell_risk_work\x18[ \x01(\x03R\fcellRiskWork\x12,\n" +
-	"\x12platform_risk_work\x18\\ \x01(\x03R\x10platformRiskWork\"\xb0\x01\n" +
+	"\x12platform_risk_work\x18\\ \x01(\x03R\x10platformRiskWork\x12*\n" +
+	"\x10reserved_devices\x18\x88\x04 \x01(\x03R\x0freservedDevices\"\xb0\x01\n" +
 	"\fTimelineStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vpower_limit\x18\x02 \x01(\x03R\n" +
@@ -1330,8 +1368,9 @@ var file_shard_shardpb_query_proto_goTypes = []any{
 	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
 	(*ledgerpb.QuotaReport)(nil), // 19: umbra.ledger.QuotaReport
 	(*ledgerpb.TaskCall)(nil),    // 20: umbra.ledger.TaskCall
-	(*ledgerpb.Cell)(nil),        // 21: umbra.ledger.Cell
-	(*ledgerpb.Transaction)(nil), // 22: umbra.ledger.Transaction
+	(*ledgerpb.CellClass)(nil),   // 21: umbra.ledger.CellClass
+	(*ledgerpb.Cell)(nil),        // 22: umbra.ledger.Cell
+	(*ledgerpb.Transaction)(nil), // 23: umbra.ledger.Transaction
 }
 var file_shard_shardpb_query_proto_depIdxs = []int32{
 	9,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
@@ -1352,15 +1391,16 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	18, // 15: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
 	19, // 16: umbra.shard.QueryResult.quota_report:type_name -> umbra.ledger.QuotaReport
 	20, // 17: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
-	21, // 18: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 19: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 20: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	22, // 21: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 18: umbra.shard.QueryResult.cell_classes:type_name -> umbra.ledger.CellClass
+	22, // 19: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 20: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 21: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	23, // 22: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }

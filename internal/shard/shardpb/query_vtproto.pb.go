@@ -674,6 +674,46 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GapEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapEnd))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.GapStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapStart))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.CellClasses) > 0 {
+		for iNdEx := len(m.CellClasses) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.CellClasses[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.CellClasses[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.FeedSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedSequence))
 		i--
@@ -1061,6 +1101,13 @@ func (m *CellSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedDevices != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedDevices))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.PlatformRiskWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlatformRiskWork))
@@ -1856,6 +1903,24 @@ func (m *QueryResult) SizeVT() (n int) {
 	if m.FeedSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedSequence))
 	}
+	if len(m.CellClasses) > 0 {
+		for _, e := range m.CellClasses {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.GapStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapStart))
+	}
+	if m.GapEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1908,6 +1973,9 @@ func (m *CellSummary) SizeVT() (n int) {
 	}
 	if m.PlatformRiskWork != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlatformRiskWork))
+	}
+	if m.ReservedDevices != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedDevices))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3935,6 +4003,86 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellClasses", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellClasses = append(m.CellClasses, &ledgerpb.CellClass{})
+			if unmarshal, ok := interface{}(m.CellClasses[len(m.CellClasses)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CellClasses[len(m.CellClasses)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapStart", wireType)
+			}
+			m.GapStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapEnd", wireType)
+			}
+			m.GapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapEnd |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4231,6 +4379,25 @@ func (m *CellSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlatformRiskWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedDevices", wireType)
+			}
+			m.ReservedDevices = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedDevices |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -230,8 +230,9 @@ type Usage struct {
 	// The same for pointers, each of which counts as finished at its deadline.
 	Pointers []*HistoryPeriod `protobuf:"bytes,10,rep,name=pointers,proto3" json:"pointers,omitempty"`
 	// Milliseconds of measured CPU time, and the highest memory of one task.
-	CpuTime         int64 `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
-	PeakMemoryBytes int64 `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	CpuTime         int64   `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	PeakMemoryBytes int64   `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	DeviceSeconds   float64 `protobuf:"fixed64,520,opt,name=device_seconds,json=deviceSeconds,proto3" json:"device_seconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -346,6 +347,13 @@ func (x *Usage) GetCpuTime() int64 {
 func (x *Usage) GetPeakMemoryBytes() int64 {
 	if x != nil {
 		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetDeviceSeconds() float64 {
+	if x != nil {
+		return x.DeviceSeconds
 	}
 	return 0
 }
@@ -627,7 +635,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
 	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\x12-\n" +
 	"\x12amendment_sequence\x18\n" +
-	" \x01(\x04R\x11amendmentSequence\"\xe7\x03\n" +
+	" \x01(\x04R\x11amendmentSequence\"\x8f\x04\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -641,7 +649,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\bpointers\x18\n" +
 	" \x03(\v2\x1a.umbra.store.HistoryPeriodR\bpointers\x12\x19\n" +
 	"\bcpu_time\x18Z \x01(\x03R\acpuTime\x12*\n" +
-	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\"W\n" +
+	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12&\n" +
+	"\x0edevice_seconds\x18\x88\x04 \x01(\x01R\rdeviceSeconds\"W\n" +
 	"\rHistoryPeriod\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x14\n" +

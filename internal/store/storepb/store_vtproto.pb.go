@@ -120,6 +120,14 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeviceSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.DeviceSeconds))))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.PeakMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMemoryBytes))
 		i--
@@ -564,6 +572,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.PeakMemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakMemoryBytes))
+	}
+	if m.DeviceSeconds != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1104,6 +1115,17 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 520:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DeviceSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,6 +88,10 @@ func Fields() []Field {
 			func(t *Task, values []string) error { return setNames(&t.Spec.Cells, values) }},
 		{"label", []string{"labels"}, Map, "label, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.Spec.Labels, values) }},
+		{"require", []string{"requirements"}, Map, "label that the job's cell must have, as `KEY=VALUE`",
+			func(t *Task, values []string) error { return MergePairs(&t.Spec.Requirements, values) }},
+		{"network", nil, Boolean, "run only on cells whose jobs have the network", newSetter(parseBoolean, requireNetwork)},
+		{"resource", []string{"resources"}, Map, "devices that the job needs, as `KIND=COUNT`, such as gpu=2 or gpu=0.5", setResources},
 		{"input", []string{"inputs"}, List, "uploaded artifact to mount, as `ARTIFACT` or ARTIFACT=PATH", setInputs},
 		{"group", nil, Scalar, "`name` of the pipeline that the task belongs to (default for an array: its ID)",
 			func(t *Task, values []string) error { t.Spec.Group = values[0]; return nil }},
@@ -141,6 +145,26 @@ func setSecrets(task *Task, names []string) error {
 			return fmt.Errorf("the environment variable %s is not set", name)
 		}
 		task.exec.Secrets[name] = value
+	}
+	return nil
+}
+
+func requireNetwork(task *Task, isRequired bool) {
+	delete(task.Spec.Requirements, ledger.NetworkLabel)
+	if isRequired {
+		_ = MergePairs(&task.Spec.Requirements, []string{ledger.NetworkLabel + "=true"}) // The pair is well-formed.
+	}
+}
+
+func setResources(task *Task, pairs []string) error {
+	task.Spec.Resources = map[string]float64{}
+	for _, pair := range pairs {
+		kind, text, _ := strings.Cut(pair, "=")
+		count, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+		if err != nil {
+			return fmt.Errorf("%q does not have the form KIND=COUNT", pair)
+		}
+		task.Spec.Resources[kind] = count
 	}
 	return nil
 }

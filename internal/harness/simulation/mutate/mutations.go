@@ -18,6 +18,8 @@ type edit struct{ path, old, new string }
 func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return append(listSyncMutations(), []mutation{
+		{name: "device-isolation", edits: []edit{{"ledger/devices.go", "u.thousandths == 0 || u.tenant == task.Tenant &&", "true ||"}}},
+		{name: "required-labels", edits: []edit{{"ledger/requirements.go", "!isFound || value != requirement.Value", "isFound && value != requirement.Value"}}},
 		{name: "epoch-check", edits: []edit{
 			{"planner/commit/committer.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
 			{"planner/replication/checkpoints.go", "content.GetEpoch() != task.Epoch || ", ""},

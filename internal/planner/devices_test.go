@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// equipCell restarts the agent of a cell with labels, and with deviceCount devices of 50 W.
+func (s *testShard) equipCell(name string, deviceCount int64, labels map[string]string) {
+	agent := proto.CloneOf(s.state.Cell(name).Record.Agent)
+	agent.BootId++
+	agent.Labels, agent.Devices = ledger.ToLabels(labels), &pb.Devices{Kind: "gpu", Count: deviceCount, Power: 50 * watt}
+	s.register(name, agent)
+}
+
+func withDevices(thousandths int64) specOption {
+	return func(spec *pb.Spec) { spec.Resources = &pb.DeviceRequest{Kind: "gpu", Thousandths: thousandths} }
+}
+
+func withRequirement(key, value string) specOption {
+	return func(spec *pb.Spec) { spec.Requirements = []*pb.Label{{Key: key, Value: value}} }
+}
+
+func TestRequirementsBindPlacementAndMoves(t *testing.T) {
+	s := newTestShard(t, 20, 16)
+	s.equipCell("p7-c3", 0, map[string]string{"sensor": "sar"})
+	expectEqual(t, "cell", s.submit("scene", 100, hour, 3*hour, withRequirement("sensor", "sar")).Cell, "p7-c3")
+	s.submit("unmet", 100, hour, 3*hour, withRequirement("sensor", "lidar"))
+	s.expectDecision("unmet", rejected, "REQUIREMENTS_UNMET")
+
+	s.equipCell("p11-c9", 0, map[string]string{"sensor": "sar"})
+	s.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "p7-c3", Draining: true}}})
+	s.advance(second)
+
+	task := s.tasks["scene"]
+	expectEqual(t, "target", cmp.Or(task.Move.GetTarget(), task.Cell), "p11-c9")
+}
+
+func TestOnlyOneTenantSharesDevice(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 2, nil)
+
+	expectEqual(t, "mask of the first half", s.submit("first", 100, hour, 5*hour, withDevices(500)).DeviceMask, 1)
+	expectEqual(t, "mask of another tenant's half", s.submit("other/half", 100, hour, 5*hour, withDevices(500)).DeviceMask, 2)
+	s.submit("third/half", 100, hour, 5*hour, withDevices(500), asBatch)
+	expectEqual(t, "mask of the second half", s.submit("second", 100, minute, 5*hour, withDevices(500)).DeviceMask, 1)
+
+	s.expectDecision("third/half", deferred, "INSUFFICIENT_DEVICES")
+	s.cancel("other/half")
+	s.advance(second)
+	s.expectStatus("third/half", pb.Status_STATUS_STARTED)
+}
+
+func TestImpossibleDeviceRequestsAreRejected(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.equipCell("p0-c0", 2, nil)
+
+	s.submit("many", 500, hour, 5*hour, withDevices(3000))
+	s.submit("underpowered", 100, hour, 5*hour, withDevices(2000))
+
+	s.expectDecision("many", rejected, "EXCEEDS_CELL_CAPACITY")
+	s.expectDecision("underpowered", rejected, "POWER_BELOW_DEVICES")
+}
+
+func TestCriticalTaskEvictsHoldersOfDevices(t *testing.T) {
+	for _, heldThousandths := range []int64{300, 1000} {
+		t.Run(fmt.Sprint(heldThousandths), func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.equipCell("p0-c0", 2, nil)
+			s.submit("a/batch", 100, hour, 9*hour, withDevices(heldThousandths), asBatch)
+			s.submit("b/batch", 100, hour, 9*hour, withDevices(heldThousandths), asBatch)
+
+			s.submit("urgent", 100, 10*minute, 15*minute, withDevices(1000), asCritical)
+			s.advance(minute)
+
+			s.expectStatus("urgent", pb.Status_STATUS_STARTED)
+		})
+	}
+}
+
+func TestWaitersForDevicesDelayNoOtherTask(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.equipCell("p0-c0", 1, nil)
+	s.submitMany("inference", 300, 100, 10*second, 2*hour, withDevices(1000))
+	s.submitMany("tile", 200, 100, 10*second, 3*hour)
+
+	s.advance(2 * minute)
+
+	s.expectStatus("tile199", pb.Status_STATUS_SUCCEEDED)
+	s.advance(53 * minute)
+	for index := range 300 {
+		s.expectStatus(fmt.Sprint("inference", index), pb.Status_STATUS_SUCCEEDED)
+	}
+}
+
+func TestDeviceQuotaLimitsReservations(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 4, nil)
+	s.setQuota(&pb.Quota{Tenant: "a", Devices: 1000})
+
+	s.submit("a/first", 100, minute, hour, withDevices(1000))
+	s.submit("a/second", 100, minute, hour, withDevices(1000))
+	s.submit("a/large", 200, minute, hour, withDevices(2000))
+
+	s.expectDecision("a/second", deferred, "QUOTA_EXCEEDED")
+	s.expectDecision("a/large", rejected, "QUOTA_EXCEEDED")
+	s.advance(minute + 5*second)
+	s.expectStatus("a/second", pb.Status_STATUS_STARTED)
+}
