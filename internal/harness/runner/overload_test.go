@@ -150,6 +150,13 @@ func measureLatency(t *testing.T, cluster *clustertest.Cluster) time.Duration {
 	return latencies[len(latencies)*9/10]
 }
 
+// measureLatencies is measureLatency on two clusters during the same second.
+func measureLatencies(t *testing.T, cluster, controlCluster *clustertest.Cluster) (latency, controlLatency time.Duration) {
+	controlResult := make(chan time.Duration)
+	go func() { controlResult <- measureLatency(t, controlCluster) }()
+	return measureLatency(t, cluster), <-controlResult
+}
+
 // measureCut halves the power of a platform, and returns the time until the ledger has shed its jobs down to that.
 func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *recording.Simulator, platform string) time.Duration {
 	start := time.Now()
@@ -184,6 +191,8 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 // playOverload reports whether the flood exceeded what the cluster decided.
 func playOverload(t *testing.T) (wasOverloaded bool) {
 	cluster := clustertest.Start(t, devcluster.NewShape(3, 2))
+	// controlCluster gets no flood, so its latency follows only the load on the host.
+	controlCluster := clustertest.Start(t, devcluster.NewShape(1, 1))
 	hardware, err := recording.DialSimulator(cluster.Config)
 	require.NoError(t, err)
 	defer hardware.Connection.Close()
@@ -216,9 +225,15 @@ func playOverload(t *testing.T) (wasOverloaded bool) {
 	}
 
 	// The retries continue meanwhile. 50 ms is normal by the product's own target.
-	latency, maxLatency := measureLatency(t, cluster), max(3*normalLatency, 50*time.Millisecond)
+	initialMaxLatency := max(3*normalLatency, 50*time.Millisecond)
+	latency, maxLatency := measureLatency(t, cluster), initialMaxLatency
 	for latency > maxLatency && time.Since(end) < recoveryTimeout {
-		latency = measureLatency(t, cluster)
+		// Until floodTimeout has passed, the flood itself loads the host, which must not raise maxLatency.
+		hasFloodEnded := time.Since(end) > floodTimeout
+		var controlLatency time.Duration
+		if latency, controlLatency = measureLatencies(t, cluster, controlCluster); hasFloodEnded {
+			maxLatency = max(initialMaxLatency, 3*controlLatency)
+		}
 	}
 	recovery := time.Since(end)
 	if t.Logf("p90 was %v before, and %v in the second that ended %v after the overload", normalLatency, latency, recovery); latency > maxLatency || recovery > recoveryTimeout {
