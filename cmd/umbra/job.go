@@ -17,7 +17,8 @@ func newJobCommand() *cobra.Command {
 }
 
 func newJobCheckpointCommand() *cobra.Command {
-	return &cobra.Command{
+	var isLocal bool
+	command := &cobra.Command{
 		Use:     "checkpoint",
 		Short:   "Checkpoint the state directory, and return once that is acknowledged",
 		Example: "  echo 8 > next-tile && umbra job checkpoint",
@@ -27,9 +28,14 @@ func newJobCheckpointCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if isLocal {
+				return job.SaveLocalPoint(command.Context())
+			}
 			return job.Checkpoint(command.Context())
 		},
 	}
+	command.Flags().BoolVar(&isLocal, "local", false, "return once the state is on this cell's disk, without the servers; commits no output")
+	return command
 }
 
 func newJobEpochCommand() *cobra.Command {

@@ -185,7 +185,7 @@ func readExitRecord(directory string) (record exitRecord, err error) {
 }
 
 func (r exitRecord) isSupersededBy(exit *ledgerpb.ExitReport) bool {
-	return exit.Instance.TaskId == r.Program.Task.Id && exit.Instance.Epoch >= r.Program.Task.Epoch
+	return exit.Point == nil && exit.Instance.TaskId == r.Program.Task.Id && exit.Instance.Epoch >= r.Program.Task.Epoch
 }
 
 // reopenWorkspace recreates the workspace that record describes. Its next capture opens the driver instance.

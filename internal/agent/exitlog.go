@@ -34,6 +34,7 @@ const (
 
 // exitLog keeps the exits that the ledger has not accepted, for all the cells of
 // a process, so that a job that ends during an outage is credited after a restart.
+// Until its exit, a job's record is its last recovery point out of contact.
 //
 // An exit is written only if it is still pending after exitSaveDelay, so a
 // connected agent hardly ever syncs. Losing a record is safe, since the job then
@@ -50,8 +51,9 @@ type exitLog struct {
 	isDueSet bool
 	pending  map[exitKey]pendingExit
 	// recordCount counts the records in the file, and is -1 if the file must be rewritten.
-	// Only flush uses it.
+	// flushMutex guards it and the file.
 	recordCount int
+	flushMutex  sync.Mutex
 }
 
 type exitKey struct {
@@ -157,6 +159,8 @@ func (l *exitLog) run(ctx context.Context, logger *slog.Logger) {
 
 // flush makes durable the exits that have been pending for minAge.
 func (l *exitLog) flush(minAge time.Duration) error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
 	reports, isRewrite := l.takeUnwritten(minAge)
 	if len(reports) == 0 {
 		return nil

@@ -26,6 +26,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationStart:
 		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
 	case core.OperationCapture:
+		c.releaseObsoletePoint(ctx, operation)
 		if operation.Original != nil {
 			result.Content, err = c.copyResult(ctx, operation)
 		} else {
@@ -230,6 +231,18 @@ func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operati
 	}
 	if err != nil && ctx.Err() == nil {
 		c.agent.Logger.Warn("release old versions", "cell", c.name, "id", id, "error", err)
+	}
+}
+
+// releaseObsoletePoint deletes operation.Obsolete. A failure costs only space, until the ledger records a later version.
+func (c *cell) releaseObsoletePoint(ctx context.Context, operation *core.Operation) {
+	if operation.Obsolete == nil {
+		return
+	}
+	id := checkpoint.ObjectID(operation.ID)
+	isObsolete := func(stored checkpoint.Version) bool { return stored == getVersion(operation.Obsolete) }
+	if err := c.releaseVersions(id, isObsolete, func() error { return c.store.ReleaseVersions(ctx, id, isObsolete) }); err != nil && ctx.Err() == nil {
+		c.agent.Logger.Warn("release an obsolete point", "cell", c.name, "id", id, "error", err)
 	}
 }
 

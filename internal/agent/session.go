@@ -282,7 +282,7 @@ func (s *session) fillRequest(request *agentpb.SessionRequest, state *streamStat
 		c.mutex.Lock()
 		request.Registrations = append(request.Registrations, &ledgerpb.Registration{
 			Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
-			AwaitsSchedule: true,
+			AwaitsSchedule: true, Points: c.core.ListSavedPoints(),
 		})
 		held := c.core.GetHeldSchedule()
 		c.mutex.Unlock()

@@ -245,12 +245,28 @@ func (c *cell) SendStopSignal(taskID uint64) {
 
 // RequestCheckpoint implements driver.Host.
 func (w *workspace) RequestCheckpoint(ctx context.Context) error {
+	return w.awaitVersion(ctx, w.cell.core.RequestCheckpoint)
+}
+
+// RequestLocalPoint implements driver.Host.
+func (w *workspace) RequestLocalPoint(ctx context.Context) error {
+	if err := w.awaitVersion(ctx, w.cell.core.RequestLocalPoint); err != nil {
+		return err
+	}
+	if w.cell.agent.exits.flush(0) != nil { // A restart would not find the point.
+		return w.RequestCheckpoint(ctx)
+	}
+	return nil
+}
+
+// awaitVersion makes a request of the core, and waits for its answer.
+func (w *workspace) awaitVersion(ctx context.Context, request func(taskID, epoch uint64) (requestID uint64)) error {
 	c := w.cell
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.agent.ctx, cancel)()
 	var requestID uint64
-	c.applyInput(func(int64) { requestID = c.core.RequestCheckpoint(w.taskID, w.job.Task.Epoch) })
+	c.applyInput(func(int64) { requestID = request(w.taskID, w.job.Task.Epoch) })
 	isAnswered := false
 	err := c.waitUntil(ctx, func() bool {
 		isAnswered = requestID != 0 && w.acknowledgedRequestID >= requestID

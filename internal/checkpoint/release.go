@@ -23,8 +23,13 @@ const (
 // Like every release, it neither waits for nor disturbs operations in progress:
 // their chunks are deleted when the last of them ends.
 func (s *Store) ReleaseBefore(ctx context.Context, id ObjectID, oldest Version, retained ...Version) error {
+	return s.ReleaseVersions(ctx, id, func(version Version) bool { return version.Compare(oldest) < 0 && !slices.Contains(retained, version) })
+}
+
+// ReleaseVersions deletes the versions that isReleased selects.
+func (s *Store) ReleaseVersions(ctx context.Context, id ObjectID, isReleased func(Version) bool) error {
 	o := s.acquireObject(id)
-	removedCount, err := o.removeVersions(func(version Version) bool { return version.Compare(oldest) < 0 && !slices.Contains(retained, version) })
+	removedCount, err := o.removeVersions(isReleased)
 	if removedCount > 0 {
 		o.requestSweep()
 		err = errors.Join(err, o.compact(ctx))

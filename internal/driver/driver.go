@@ -113,6 +113,8 @@ type Host interface {
 	// call began is acknowledged, and with it every output staged before the
 	// call. It returns an error if the instance is stopped first.
 	RequestCheckpoint(ctx context.Context) error
+	// RequestLocalPoint is RequestCheckpoint, but blocks only until the version is a recovery point on the cell's own disk.
+	RequestLocalPoint(ctx context.Context) error
 	// GetLeaseExpiry returns the time from which no process of the job may run,
 	// even if the agent has stalled. A later call may extend it. It does not block.
 	GetLeaseExpiry() time.Time

@@ -349,6 +349,7 @@ var violatingHistories = []struct {
 		f.getJob(3).State, f.getJob(3).Failure = StateFailed, "every copy of the last checkpoint was destroyed"
 		f.addKill(30*second, 60*second, "p0-c0", "p0-c1", "p1-c0")
 	}},
+	{RuleUnrequestedChange, "started before its earliest start", func(f *fixture) { f.calls[0].Request.EarliestStart = 10 * second }},
 	{RuleSuccessWithoutWork, "too quick", func(f *fixture) { f.calls[0].Request.Duration = 40 * second }},
 
 	{RuleDependencyOrder, "started before its dependency", func(f *fixture) { f.getJob(0).Dependencies = []string{deferredKey.RequestID} }},

@@ -50,6 +50,7 @@ func (c Converter) ConvertRequest(spec *umbrav1.TaskSpec) *Request {
 	return &Request{
 		Digest: ComputeDigest(spec), Power: convertLoad(spec.PowerWatts, 0).Power, Duration: spec.Duration.AsDuration(),
 		Deadline: c.convertTime(spec.Deadline), Priority: convertEnum(umbrav1.Priority_name, spec.Priority), StateBytes: spec.StateBytes,
+		EarliestStart: c.convertTime(spec.EarliestStart),
 	}
 }
 

@@ -44,6 +44,7 @@ func (t *taskChecker) checkInstances() {
 		switch event.Kind {
 		case JobStarted:
 			t.checkStart(event)
+			t.checkEarliestStart(event)
 		case JobCopyReleased:
 			t.checkRelease(event)
 		}

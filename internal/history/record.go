@@ -137,6 +137,8 @@ type Request struct {
 	Deadline   time.Duration `json:"deadline"`
 	Priority   string        `json:"priority"`
 	StateBytes int64         `json:"state_bytes,omitempty"`
+	// EarliestStart is 0 if the request has none.
+	EarliestStart time.Duration `json:"earliest_start,omitempty"`
 }
 
 // Task states and outcomes, by their names in the API.

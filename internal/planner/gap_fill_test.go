@@ -14,11 +14,12 @@ func newShardBeforeGap(t *testing.T) *testShard {
 	t.Parallel()
 	s := newTestShard(t, 1, 1)
 	plan := &pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 120*second, BitsPerSecond: 1e9}}}
-	transaction := s.planner.committer.NewTransaction(s.now)
-	transaction.Settings = []*pb.Setting{ledger.NewLinkPlanSetting(plan)}
-	transaction.Settings[0].Revision = transaction.Sequence
-	expectEqual(t, "error", s.planner.committer.Commit(transaction), nil)
+	s.setLinkPlanSetting(plan)
 	return s
+}
+
+func (s *testShard) setLinkPlanSetting(plan *pb.LinkPlan) {
+	s.execute(&pb.Command{Kind: &pb.Command_PutSettings{PutSettings: &pb.SettingsCommand{Settings: []*pb.Setting{ledger.NewLinkPlanSetting(plan)}}}})
 }
 
 func TestGapIsFilledShortlyBeforeItBegins(t *testing.T) {

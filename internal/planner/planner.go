@@ -261,7 +261,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_PutSettings:
 		return p.putSettings(now, kind.PutSettings)
 	case *ledgerpb.Command_Register:
-		return p.liveness.RegisterAgent(now, kind.Register)
+		return p.registerAgent(now, kind.Register)
 	case *ledgerpb.Command_Drain:
 		return p.liveness.DrainCell(now, kind.Drain)
 	case *ledgerpb.Command_CordonCell:

@@ -194,6 +194,19 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
+// registerAgent records the recovery points that a restarted agent has found on its disk, and then connects
+// its cell. The instances that the agent has lost therefore resume from those points.
+func (p *Planner) registerAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+	if cell := p.state.Cell(registration.Cell); cell != nil && cell.Record.Agent.GetDiskId() == registration.Agent.GetDiskId() {
+		for _, point := range registration.Points {
+			if point.IsRecoveryPoint && point.MoveAttempt == 0 {
+				p.acknowledgeCheckpoint(now, registration.Cell, point) // A refusal means that the point is obsolete.
+			}
+		}
+	}
+	return p.liveness.RegisterAgent(now, registration)
+}
+
 // recordReplicaFailure replaces a replica that cannot store its object, and counts the failure against the cells.
 func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledgerpb.ReplicaFailureReport) *ledgerpb.Result {
 	result := p.replicas.ReplaceFailedReplica(now, cellName, report)

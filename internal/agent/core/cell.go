@@ -34,7 +34,7 @@ type Config struct {
 	Name string
 	// StoredObjects lists the objects in the cell's chunk store.
 	StoredObjects []uint64
-	// Exits lists the exits that an earlier process saved. Some may be obsolete.
+	// Exits lists the exits and points that an earlier process saved. Some may be obsolete.
 	Exits []*ledgerpb.ExitReport
 	// ExitedPrograms lists the last Operation.ExitedProgram of each instance whose directories have survived, and that Exits lacks.
 	ExitedPrograms []*ExitedProgram
@@ -71,6 +71,9 @@ type Cell struct {
 	// isCopyQueueStale is set if a periodic copy that waited may now begin.
 	isCopyQueueStale bool
 
+	// savedPoints are those of an earlier process, until the first schedule.
+	savedPoints []*ledgerpb.CheckpointReport
+
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
 	visitedJobs []*job
@@ -98,7 +101,9 @@ func NewCell(config Config, effects Effects) *Cell {
 		o.isStored, o.scrubbedAt = true, -config.ScrubInterval // The time of its last scrub is unknown.
 	}
 	for _, exit := range config.Exits {
-		c.getJob(exit.Instance.TaskId).restoreExit(exit)
+		if exit.Point == nil {
+			c.getJob(exit.Instance.TaskId).restoreExit(exit)
+		}
 	}
 	for _, program := range config.ExitedPrograms {
 		c.getJob(program.Task.Id).restoreExitedProgram(program)
@@ -107,6 +112,7 @@ func NewCell(config Config, effects Effects) *Cell {
 		j := c.getJob(task.Id)
 		j.origin, j.directoryOwner = task, task
 	}
+	c.restoreSavedPoints(config.Exits)
 	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms, c.config.ResultOwners = nil, nil, nil, nil
 	return c
 }
@@ -171,6 +177,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
 	clear(c.reporters)
+	c.forgetSavedPoints()
 	for _, j := range c.jobs.all {
 		j.task, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
 	}

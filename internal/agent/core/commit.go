@@ -17,6 +17,9 @@ type commit struct {
 	purpose    Purpose
 	level      level
 	isCaptured bool
+	// isExtra is set for a local point ahead of the interval, which it does not restart.
+	isExtra     bool
+	wasReported bool
 	// content is nil for an exit without a result.
 	content *ledgerpb.Content
 	// original is the version of a fenced epoch that a collecting instance stores again.
@@ -43,12 +46,10 @@ type commit struct {
 // RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
 // request id that Effects.AcknowledgeRequests will name, or 0 if the instance is gone.
 func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (requestID uint64) {
-	j := c.wakeJob(taskID)
-	if j == nil || j.epoch != epoch {
-		return 0
+	if requestID = c.RequestLocalPoint(taskID, epoch); requestID != 0 {
+		c.findJob(taskID).onboard.lastCommitRequestID = requestID
 	}
-	j.lastRequestID++
-	return j.lastRequestID
+	return requestID
 }
 
 // scheduleNextCheckpoint schedules a periodic checkpoint after the instance's first.
@@ -118,6 +119,7 @@ func (c *Cell) chooseCommit(j *job) {
 	isRequested := j.lastRequestID > j.answeredRequestID
 	switch {
 	case j.move != nil && (j.move.hasBegun() || j.hasFinalRequest()):
+	case c.chooseOnboardPoint(j):
 	case isRequested && j.commit == nil:
 		c.beginCheckpoint(j, PurposeRequested)
 	case isRequested && j.commit.purpose == PurposePeriodic && (c.IsPlatformEvacuating() || j.isReplicating()):
@@ -128,10 +130,7 @@ func (c *Cell) chooseCommit(j *job) {
 	case c.isResumePointLost(j):
 		c.beginCheckpoint(j, PurposePeriodic)
 	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) && !j.takesPoints() || !c.isDue(j, j.checkpointAt):
-	case j.workDone == j.capturedWork:
-		j.scheduleNextCheckpoint(c.now)
-		j.wakeBy(j.checkpointAt)
-	default:
+	case c.hasUncapturedWork(j):
 		c.beginCheckpoint(j, PurposePeriodic)
 	}
 }
@@ -173,13 +172,16 @@ func (c *Cell) startCapture(j *job) {
 	if j.exit != nil {
 		pending.workDone = j.exit.WorkDone
 	}
-	j.scheduleNextCheckpoint(c.now)
+	if !pending.isExtra {
+		j.scheduleNextCheckpoint(c.now)
+	}
 	if record == nil {
 		c.completeCapture(j, Result{Content: pending.content})
 		return
 	}
 	o.markStored()
 	operation := j.describeCapture()
+	operation.Obsolete, j.onboard.obsolete = j.onboard.obsolete, nil
 	if partCount > 1 {
 		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
 	}
@@ -223,6 +225,7 @@ func (c *Cell) completeCapture(j *job, result Result) {
 				Kind:              umbrav1.JobEventKind_JOB_EVENT_KIND_CHECKPOINT_CAPTURED,
 				CheckpointVersion: pending.content.Sequence, StateDigest: pending.content.StateTree, Outputs: j.announceOutputs(),
 			})
+			c.saveOnboardPoint(j)
 		}
 	case StatusJobFailed:
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})

@@ -23,7 +23,7 @@ type Effects interface {
 	RecordEvent(event *umbrav1.JobEvent)
 	// AcknowledgeRequests answers the checkpoint requests of a task up to and including requestID.
 	AcknowledgeRequests(taskID, requestID uint64)
-	// SaveExit persists an exit in the background, for Config.Exits after a restart.
+	// SaveExit persists a task's last exit or point in the background, for Config.Exits after a restart.
 	SaveExit(exit *ledgerpb.ExitReport)
 	// ForgetExit states that a saved exit is no longer needed.
 	ForgetExit(taskID uint64)
@@ -107,6 +107,8 @@ type Operation struct {
 	PartCount int
 	// Original, if set, is a stored version that a capture copies in place of the directories.
 	Original *ledgerpb.Content
+	// Obsolete, if set, is a version that a capture deletes first. No report has named it.
+	Obsolete *ledgerpb.Content
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
 	// Exit is how the job has ended, in the capture of a result.

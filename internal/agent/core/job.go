@@ -95,6 +95,7 @@ type instance struct {
 	lastReplicationTime int64
 
 	unpacking unpackingRequest
+	onboard   onboardPoints
 
 	commit *commit
 	report pendingReport
@@ -207,7 +208,7 @@ func (c *Cell) removeInstance(j *job) {
 	if j.phase == phaseRunning {
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED})
 	}
-	if j.phase == phaseExited {
+	if j.phase == phaseExited || j.onboard.isSaved {
 		c.effects.ForgetExit(j.id)
 	}
 	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !c.hasCommittedResult(j)

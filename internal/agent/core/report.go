@@ -80,6 +80,7 @@ func (c *Cell) reportCommit(j *job) {
 		return
 	}
 	pending := j.commit
+	pending.wasReported = true
 	var checkpoint *ledgerpb.Checkpoint
 	if pending.content != nil && (j.exit == nil || j.exit.Result != nil) {
 		checkpoint = j.describeCommit()

@@ -176,6 +176,8 @@ func (j *testJob) GetLeaseExpiry() time.Time {
 	return time.Now().Add(time.Minute)
 }
 
+func (j *testJob) RequestLocalPoint(ctx context.Context) error { return j.RequestCheckpoint(ctx) }
+
 func (j *testJob) RequestCheckpoint(context.Context) error {
 	j.startup.Wait()
 	time.Sleep(time.Duration(j.checkpointDelay.Load()))

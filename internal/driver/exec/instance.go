@@ -277,7 +277,7 @@ func (i *instance) MustRestart() bool { return i.points.wasRestarting.Load() }
 
 // commitCheckpoint commits the state and the staged outputs. Once the job is
 // held it no longer depends on the caller, whose ctx bounds only the wait before.
-func (i *instance) commitCheckpoint(ctx context.Context) error {
+func (i *instance) commitCheckpoint(ctx context.Context, isLocal bool) error {
 	var mustRestart bool
 	isLastCall := i.isSignalled.Load()
 	err := i.gate.runUnpaused(ctx, func() (err error) {
@@ -289,7 +289,7 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
+	if err := i.requestVersion(isLocal && !mustRestart && !isLastCall); err != nil {
 		i.killWithoutExit() // The instance is being stopped, so the job never runs again.
 		return err
 	}

@@ -141,7 +141,7 @@ func (i *instance) DescribeImage() (image *ledgerpb.Image, failure string) {
 // commitImage answers a call: it returns once a checkpoint of the job within that call is acknowledged.
 // If isRestored, the instance began within the call. The checkpoint of a failed save
 // repeats that state or a later one, so it commits the call too.
-func (i *instance) commitImage(ctx context.Context, isRestored bool) error {
+func (i *instance) commitImage(ctx context.Context, isRestored, isLocal bool) error {
 	p := i.process
 	err := i.gate.runUnpaused(ctx, func() error {
 		_, err := i.points.beginRequest()
@@ -163,7 +163,7 @@ func (i *instance) commitImage(ctx context.Context, isRestored bool) error {
 		p.mutex.Lock()
 		failureCount := p.failureCount
 		p.mutex.Unlock()
-		if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
+		if err := i.requestVersion(isLocal); err != nil {
 			i.killWithoutExit()
 			return err
 		}

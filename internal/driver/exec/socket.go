@@ -70,14 +70,16 @@ func (i *instance) ServeHTTP(response http.ResponseWriter, request *http.Request
 
 func (i *instance) answerRequest(ctx context.Context, method, path string, body io.Reader, isRestored bool) (status int, response string) {
 	name, isOutput := strings.CutPrefix(path, jobapi.OutputPrefix)
+	isLocal := path == jobapi.LocalCheckpointPath
+	isCheckpoint := method == http.MethodPost && (isLocal || path == jobapi.CheckpointPath)
 	var err error
 	switch {
 	case method == http.MethodGet && path == jobapi.EpochPath:
 		return http.StatusOK, strconv.FormatUint(i.job.Task.Epoch, 10) + "\n"
-	case method == http.MethodPost && path == jobapi.CheckpointPath && i.process != nil:
-		err = i.commitImage(ctx, isRestored)
-	case method == http.MethodPost && path == jobapi.CheckpointPath:
-		err = i.commitCheckpoint(ctx)
+	case isCheckpoint && i.process != nil:
+		err = i.commitImage(ctx, isRestored, isLocal)
+	case isCheckpoint:
+		err = i.commitCheckpoint(ctx, isLocal)
 	case method == http.MethodPut && isOutput:
 		_, err = i.outputs.stageOutput(ctx, name, body)
 	default:
@@ -93,6 +95,14 @@ func (i *instance) answerRequest(ctx context.Context, method, path string, body 
 		return selectStatus(err), err.Error() + "\n"
 	}
 	return http.StatusNoContent, ""
+}
+
+// requestVersion waits for a recovery point on the cell's disk if isLocal is set, and otherwise for an acknowledged checkpoint.
+func (i *instance) requestVersion(isLocal bool) error {
+	if isLocal {
+		return i.job.Host.RequestLocalPoint(i.ctx)
+	}
+	return i.job.Host.RequestCheckpoint(i.ctx)
 }
 
 func selectStatus(err error) int {

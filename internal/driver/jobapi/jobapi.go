@@ -3,6 +3,7 @@
 //
 //	PUT  /outputs/NAME   stages the request body as an output
 //	POST /checkpoint     returns once the state and the staged outputs are committed
+//	POST /checkpoint/local   returns once the state is a recovery point on the job's own disk
 //	GET  /epoch          returns the present epoch in decimal, with status 200
 //
 // Success is otherwise status 204. Any other response has an error message as its body.
@@ -37,9 +38,10 @@ const (
 
 // The request paths.
 const (
-	CheckpointPath = "/checkpoint"
-	OutputPrefix   = "/outputs/"
-	EpochPath      = "/epoch"
+	CheckpointPath      = "/checkpoint"
+	LocalCheckpointPath = "/checkpoint/local"
+	OutputPrefix        = "/outputs/"
+	EpochPath           = "/epoch"
 )
 
 // These bound what a job can make its server allocate.
@@ -101,6 +103,12 @@ func (c *Client) StageOutput(ctx context.Context, name string, content io.Reader
 // Checkpoint returns once the state directory and every staged output are committed.
 func (c *Client) Checkpoint(ctx context.Context) error {
 	_, err := c.sendRequest(ctx, http.MethodPost, CheckpointPath, nil)
+	return err
+}
+
+// SaveLocalPoint returns once the state directory is a recovery point on the job's own disk. It commits no output.
+func (c *Client) SaveLocalPoint(ctx context.Context) error {
+	_, err := c.sendRequest(ctx, http.MethodPost, LocalCheckpointPath, nil)
 	return err
 }
 

@@ -53,6 +53,7 @@ func startAgent(c *cell) *agent {
 		config.Exits = append(config.Exits, proto.CloneOf(c.disk.exits[id]))
 	}
 	a.core, a.Process = core.NewCell(config, a), w.StartProcess(a.advance)
+	w.counters["points kept through a restart"] += len(a.core.ListSavedPoints())
 	a.Run(func() { a.openSession(nil, nil) })
 	a.Repeat(agentpb.HeartbeatInterval, a.maintainSession)
 	a.Repeat(programInterval, a.runPrograms)
@@ -133,8 +134,8 @@ func (a *agent) openSession(target, relay *server) {
 	a.roundTrip.AddSample(c.links.ground.RoundTrip.Milliseconds()) // as TCP's handshake shows
 	heldRecords := []*agentpb.HeldRecords{{Cell: c.name, Digests: s.held.ListDigests()}}
 	a.sendRequest(&agentpb.SessionRequest{Shard: uint32(c.shard.id), HeldRecords: heldRecords, Registrations: []*ledgerpb.Registration{{
-		AwaitsSchedule: true,
-		Cell:           c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
+		AwaitsSchedule: true, Points: a.core.ListSavedPoints(),
+		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
 		Agent: addCapabilities(c.name, &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes}),
 	}}})
 }

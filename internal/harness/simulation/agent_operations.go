@@ -183,6 +183,10 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job, isResult := a.jobs[operation.ID], operation.Purpose == core.PurposeResult
 	job.advanceRewriting(a.fleet.Now())
+	if operation.Obsolete != nil {
+		a.fleet.counters["points replaced out of contact"]++
+		a.cell.deleteVersions(operation.ID, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Obsolete) == 0 })
+	}
 	if job.hasRun || job.share > 0 {
 		job.hasRun, job.stagedOutputs = false, append(job.stagedOutputs, a.stageOutput(&job.jobState))
 	}

@@ -65,6 +65,9 @@ func (a *agent) runPrograms() {
 			a.endProgram(job, driver.Exit{Code: 1})
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			a.endProgram(job, driver.Exit{})
+		case !job.isSignalled && w.drawProgramEvent(3):
+			w.counters["local points requested"]++
+			job.requestID, job.requestedDigest = a.core.RequestLocalPoint(task.Id, task.Epoch), ""
 		case w.drawProgramEvent(5) || job.isSignalled && w.DrawPercent(30):
 			job.requestID, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 			if job.isSignalled && job.runTimeAtResponse == 0 {

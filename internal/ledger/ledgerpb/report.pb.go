@@ -38,8 +38,10 @@ type Registration struct {
 	ScheduleSequence uint64 `protobuf:"varint,20,opt,name=schedule_sequence,json=scheduleSequence,proto3" json:"schedule_sequence,omitempty"`
 	// The cell gets no new work until a heartbeat acknowledges its schedule.
 	AwaitsSchedule bool `protobuf:"varint,280,opt,name=awaits_schedule,json=awaitsSchedule,proto3" json:"awaits_schedule,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a restart, the last recovery point of each lost instance that the ledger may not know.
+	Points        []*CheckpointReport `protobuf:"bytes,420,rep,name=points,proto3" json:"points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -112,6 +114,13 @@ func (x *Registration) GetAwaitsSchedule() bool {
 		return x.AwaitsSchedule
 	}
 	return false
+}
+
+func (x *Registration) GetPoints() []*CheckpointReport {
+	if x != nil {
+		return x.Points
+	}
+	return nil
 }
 
 // Instance identifies one execution of a task.
@@ -1128,8 +1137,10 @@ type ExitReport struct {
 	Usage *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
 	CountsOutputsAhead bool `protobuf:"varint,160,opt,name=counts_outputs_ahead,json=countsOutputsAhead,proto3" json:"counts_outputs_ahead,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only on an agent's disk, in place of every field but instance: the job has not exited, and has saved this recovery point.
+	Point         *CheckpointReport `protobuf:"bytes,420,opt,name=point,proto3" json:"point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExitReport) Reset() {
@@ -1251,6 +1262,13 @@ func (x *ExitReport) GetCountsOutputsAhead() bool {
 		return x.CountsOutputsAhead
 	}
 	return false
+}
+
+func (x *ExitReport) GetPoint() *CheckpointReport {
+	if x != nil {
+		return x.Point
+	}
+	return nil
 }
 
 // MoveProgressReport states that a transfer of a move attempt is in progress, and asks to extend Move.expires_at.
@@ -2165,14 +2183,15 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xf4\x01\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xad\x02\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
 	"\x05agent\x18\x03 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x122\n" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\x12+\n" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\x12(\n" +
-	"\x0fawaits_schedule\x18\x98\x02 \x01(\bR\x0eawaitsSchedule\"9\n" +
+	"\x0fawaits_schedule\x18\x98\x02 \x01(\bR\x0eawaitsSchedule\x127\n" +
+	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbd\b\n" +
@@ -2237,7 +2256,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xab\x04\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xe2\x04\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2252,7 +2271,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12#\n" +
 	"\rwas_signalled\x18G \x01(\bR\fwasSignalled\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
-	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\"k\n" +
+	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
+	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\"k\n" +
 	"\x12MoveProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\x8b\x01\n" +
@@ -2389,64 +2409,66 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	27, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	11, // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	13, // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	14, // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	16, // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	17, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	18, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	19, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	10, // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	6,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	7,  // 11: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	8,  // 12: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	9,  // 13: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	5,  // 14: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	15, // 15: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	3,  // 16: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	28, // 17: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	4,  // 18: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	1,  // 19: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 20: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 22: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 23: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 24: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 25: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	29, // 26: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	12, // 27: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	30, // 28: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 29: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	29, // 30: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	12, // 31: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	31, // 32: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	30, // 33: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 34: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 35: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	23, // 36: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	32, // 37: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	21, // 38: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	33, // 39: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	20, // 40: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	34, // 41: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	35, // 42: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	23, // 43: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	36, // 44: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	35, // 45: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	37, // 46: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	21, // 47: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	29, // 48: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // 49: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	26, // 50: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	34, // 51: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	29, // 52: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // 53: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	38, // 54: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	13, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
+	11, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	13, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	14, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	16, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	17, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	18, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	19, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	10, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	6,  // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	7,  // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	8,  // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	9,  // 14: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	5,  // 15: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	15, // 16: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	3,  // 17: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	28, // 18: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	4,  // 19: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	1,  // 20: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 21: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 22: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 23: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 24: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 25: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 26: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	29, // 27: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	12, // 28: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	30, // 29: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 30: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	29, // 31: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	12, // 32: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	31, // 33: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	30, // 34: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	13, // 35: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	1,  // 36: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 37: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	23, // 38: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	32, // 39: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	21, // 40: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	33, // 41: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	20, // 42: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	34, // 43: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	35, // 44: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	23, // 45: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	36, // 46: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	35, // 47: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	37, // 48: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	21, // 49: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	29, // 50: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 51: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	26, // 52: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	34, // 53: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	29, // 54: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 55: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	38, // 56: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

@@ -1,0 +1,110 @@
+package core
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// onboardPoints tracks the recovery points that an instance takes without the servers. Each replaces the
+// commit that awaits contact, so the ledger learns only of the last, whose outputs include those of the others.
+type onboardPoints struct {
+	// lastCommitRequestID is the last request that only an acknowledgement answers.
+	lastCommitRequestID uint64
+	// replaced and obsolete are the last two versions that were replaced before any report named them.
+	// The next capture deletes obsolete. replaced stays, in case that capture fails.
+	replaced, obsolete *ledgerpb.Content
+	// isSaved is set once Effects.SaveExit has a point of the instance.
+	isSaved bool
+}
+
+// RequestLocalPoint is RequestCheckpoint for a request that is answered once its version is on the cell's own disk.
+func (c *Cell) RequestLocalPoint(taskID, epoch uint64) (requestID uint64) {
+	j := c.wakeJob(taskID)
+	if j == nil || j.epoch != epoch {
+		return 0
+	}
+	j.lastRequestID++
+	return j.lastRequestID
+}
+
+// ListSavedPoints returns the value of Registration.Points.
+func (c *Cell) ListSavedPoints() []*ledgerpb.CheckpointReport { return c.savedPoints }
+
+// restoreSavedPoints keeps the points among the records of Effects.SaveExit, except those of jobs that have exited since.
+func (c *Cell) restoreSavedPoints(records []*ledgerpb.ExitReport) {
+	for _, record := range records {
+		if record.Point != nil && c.findJob(record.Instance.TaskId) == nil {
+			c.savedPoints = append(c.savedPoints, record.Point)
+		}
+	}
+}
+
+// forgetSavedPoints follows a full schedule, which shows what the planner has made of them.
+func (c *Cell) forgetSavedPoints() {
+	for _, point := range c.savedPoints {
+		c.effects.ForgetExit(point.Instance.TaskId)
+	}
+	c.savedPoints = nil
+}
+
+// hasOnlyLocalRequests reports whether the job waits, and a version on its own disk would answer it.
+func (j *job) hasOnlyLocalRequests() bool {
+	return j.lastRequestID > j.answeredRequestID && j.onboard.lastCommitRequestID <= j.answeredRequestID && !j.hasFinalRequest()
+}
+
+// chooseOnboardPoint begins a version that needs no contact, if one is due. It returns false if chooseCommit has the choice.
+func (c *Cell) chooseOnboardPoint(j *job) bool {
+	pending, isRequested := j.commit, j.hasOnlyLocalRequests()
+	if j.move != nil && j.move.hasBegun() || !isRequested && !c.isOnboardPointDue(j) {
+		return false
+	}
+	if pending != nil {
+		// A copy that makes progress is not abandoned, or frequent calls would keep every version from leaving the cell.
+		isProgressing := c.isSynchronized && j.retry.failureCount == 0 && !c.IsPlatformEvacuating()
+		if !pending.isCaptured || pending.purpose != PurposePeriodic || isProgressing {
+			return true
+		}
+		if !pending.wasReported {
+			j.onboard.obsolete, j.onboard.replaced = j.onboard.replaced, pending.content
+		}
+		c.dropCommit(j)
+	}
+	c.beginCheckpoint(j, PurposePeriodic)
+	if isEarly := c.now < j.checkpointAt || j.task.CheckpointInterval == 0; j.commit != nil && (isEarly || !c.isSynchronized) {
+		j.commit.level, j.commit.isExtra = levelLocal, isEarly
+	}
+	return true
+}
+
+// isOnboardPointDue reports whether the job is out of contact, and has worked for a checkpoint interval since its last version.
+func (c *Cell) isOnboardPointDue(j *job) bool {
+	return !c.isSynchronized && ledger.NeedsObject(j.task.Spec) && j.task.CheckpointInterval != 0 && j.lastRequestID == j.answeredRequestID &&
+		c.isDue(j, max(j.checkpointAt, c.sessionEndedAt+maxDisconnectedPause)) && c.hasUncapturedWork(j)
+}
+
+// hasUncapturedWork reports whether the job has worked since its last capture, and otherwise schedules the next.
+func (c *Cell) hasUncapturedWork(j *job) bool {
+	if j.workDone == j.capturedWork {
+		j.scheduleNextCheckpoint(c.now)
+		j.wakeBy(j.checkpointAt)
+	}
+	return j.workDone != j.capturedWork
+}
+
+// saveOnboardPoint lets the job's captured commit survive a restart of the agent, and answers the local requests that it covers.
+func (c *Cell) saveOnboardPoint(j *job) {
+	pending := j.commit
+	answersRequest := j.hasOnlyLocalRequests() && pending.requestID > j.answeredRequestID
+	if pending.purpose != PurposePeriodic || c.isSynchronized && !answersRequest {
+		return
+	}
+	j.onboard.isSaved = true
+	c.effects.SaveExit(&ledgerpb.ExitReport{Instance: j.getInstance(), Point: &ledgerpb.CheckpointReport{
+		Instance: j.getInstance(), Checkpoint: j.describeCommit(), IsRecoveryPoint: true,
+		Receipts: []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())},
+	}})
+	if answersRequest {
+		j.answeredRequestID = pending.requestID
+		c.effects.AcknowledgeRequests(j.id, pending.requestID)
+	}
+}
