@@ -51,6 +51,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | A timeout that follows recent delays | [failure-detection](failure-detection.md) | `consensus`, `client` | Current |
 | Restarts and snapshots | [recovery-time](recovery-time.md) | `store` | Current |
 | Sessions and fencing over slow ground links | [slow-ground-links](slow-ground-links.md) | `agent`, `shard`, `planner/liveness` | Current |
+| Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
 | One connection a cell, or one relay a platform | [agent-connections](agent-connections.md) | `shard` | Current |
 | The shard loop and its store | [shard-loop](shard-loop.md) | `shard` | Current |
 | Decisions a second on one shard | [shard-speed](shard-speed.md) | `shard` | Current |

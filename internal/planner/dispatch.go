@@ -5,6 +5,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
@@ -101,7 +102,7 @@ func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 		return
 	}
 	for old := range p.state.RereadTasks(cell.Tasks()) {
-		if ledger.HasAdvanceReservation(old) && !lifecycle.KeepsWindow(cell.Record, old) {
+		if ledger.HasAdvanceReservation(old) && !lifecycle.KeepsWindow(cell.Record, old) && !gaps.KeepsWindow(p.state, cell.Record, old, now) {
 			task := lifecycle.CopyTask(old)
 			p.revokeReservation(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
 			_ = p.committer.CommitTasks(now, task)

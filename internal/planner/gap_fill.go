@@ -83,8 +83,9 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 }
 
 // canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint at once.
+// A device has one holder at a time, so a task that needs one is not dispatched.
 func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) bool {
-	if !p.findHorizon(now, cell).Covers(now, start) || p.state.MayAdoptData(task) {
+	if !p.findHorizon(now, cell).Covers(now, start) || p.state.MayAdoptData(task) || task.Spec.Resources != nil {
 		return false
 	}
 	_, isOccupied := p.checkVacancyOf(now, task, cell)

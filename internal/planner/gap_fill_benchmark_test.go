@@ -9,7 +9,7 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// BenchmarkContactShares plays orbits with staggered contacts at 0.9 of the budget, with jobs that follow their reservations exactly.
+// BenchmarkContactShares plays orbits with staggered contacts at 1.2 times the budget, with jobs that follow their reservations exactly.
 // It reports the share of the offered work that finishes, and the same for critical tasks.
 func BenchmarkContactShares(b *testing.B) {
 	for _, contactPercent := range []int64{100, 50, 25, 10} {
@@ -29,9 +29,9 @@ func BenchmarkContactShares(b *testing.B) {
 	}
 }
 
-// playContacts returns the last records of the tasks of eight orbits on 6 x 4 cells.
+// playContacts returns the last records of the tasks of 24 orbits on 6 x 4 cells.
 func playContacts(b *testing.B, contactPercent int64, random *rand.Rand) map[string]*pb.Task {
-	const platformCount, orbitCount, orbit = 6, 8, 120 * second
+	const platformCount, orbitCount, orbit = 6, 24, 120 * second
 	s := newTestShard(b, platformCount, 4)
 	for index := range int64(platformCount) {
 		plan := &pb.LinkPlan{Platform: fmt.Sprint("p", index)}
@@ -42,7 +42,7 @@ func playContacts(b *testing.B, contactPercent int64, random *rand.Rand) map[str
 	}
 	s.silentCells = map[string]bool{}
 	// A task needs 200 W for 66 s on average, and the cells have 40.8 kW of heat.
-	const arrivalInterval = 360
+	const arrivalInterval = 270
 	for elapsed := int64(0); elapsed < (orbitCount+5)*orbit; elapsed += arrivalInterval {
 		for cell := range s.state.Cells("") {
 			s.silentCells[cell.Name] = !s.state.IsInPlannedContact(cell.Record.Platform, s.now)

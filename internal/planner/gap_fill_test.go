@@ -43,10 +43,12 @@ func TestReservedWindowSurvivesAGap(t *testing.T) {
 	s := newShardBeforeGap(t)
 	start := s.now + 50*second
 	s.submit("reserved", 500, 10*second, 70*second, func(spec *pb.Spec) { spec.EarliestStart = start })
+	s.submit("later", 500, 10*second, 170*second, func(spec *pb.Spec) { spec.EarliestStart = start + 100*second })
 	s.advance(20 * second)
 	s.silentCells = map[string]bool{"p0-c0": true}
 	s.advance(100 * second)
 
+	expectEqual(t, "phase of the window after the gap", s.tasks["later"].Phase, ledger.PhaseReserved)
 	task := s.tasks["reserved"]
 	expectEqual(t, "decision version", task.Decision.Version, 1)
 	s.execute(newExitCommand(task, &pb.ExitReport{WorkDone: ledger.ComputeTotalWork(task), ExitedAt: start + 10*second}))

@@ -18,7 +18,22 @@ func (c *cell) injectAnnouncedGap(duration time.Duration) func() {
 	command := &ledgerpb.SettingsCommand{Settings: []*ledgerpb.Setting{ledger.NewLinkPlanSetting(plan)}}
 	w.execute(clientHost, c.shard, &ledgerpb.Command{Kind: &ledgerpb.Command_PutSettings{PutSettings: command}}, func(*ledgerpb.Result) {})
 	w.Schedule(notice, func() { c.injectGroundGap(duration - notice) })
+	if duration > time.Second && !w.mayTimeBeWrong() {
+		c.submitForGap(notice, duration)
+	}
 	return func() {}
+}
+
+// submitForGap submits tasks for the cell's platform that may start only between the delays start and end.
+func (c *cell) submitForGap(start, end time.Duration) {
+	w := c.fleet
+	for range 3 {
+		r, delay := w.addRequest(), w.DrawDuration(start, end)
+		r.spec = w.drawSpec()
+		r.spec.Platforms, r.spec.EarliestStart = []string{c.platform}, w.getTrueTime().Add(delay).UnixMilli()
+		r.spec.Deadline += delay.Milliseconds()
+		w.submitWithCalls(r)
+	}
 }
 
 // checkDispatchedStart checks that a dispatched job never starts before its request allows.

@@ -3,6 +3,7 @@ package gaps
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -16,6 +17,8 @@ const (
 	deliveryMargin = 500
 	// reconnectionTime after a gap, a cell may still lack its session.
 	reconnectionTime = 2_000
+	// maxContactDelay after a gap, a cell that is still silent loses its reserved windows.
+	maxContactDelay = 30_000
 	// maxLength bounds the part of a gap that is filled. It is four orbits of 90 minutes.
 	maxLength = 6 * 3_600_000
 )
@@ -31,6 +34,13 @@ func FindHorizon(state *ledger.State, platform string, now int64) Horizon {
 	}
 	length := min(end-start, maxLength)
 	return Horizon{OpensAt: start - max(minLead, length/leadDivisor), ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime}
+}
+
+// KeepsWindow reports whether the advance reservation of task stands although its cell is silent, because it follows a planned gap.
+func KeepsWindow(state *ledger.State, cell *ledgerpb.Cell, task *ledgerpb.Task, now int64) bool {
+	start, end, hasGap := state.GetNextGap(cell.Platform, now-maxContactDelay)
+	isOnlySilent := cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !cell.Cordoned && !ledger.MustMoveJobs(cell)
+	return hasGap && start <= now && end < task.Reservation[0].Start && isOnlySilent
 }
 
 // HasGap reports whether the platform has a gap ahead.

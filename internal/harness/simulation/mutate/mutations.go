@@ -38,6 +38,9 @@ func listMutations() []mutation {
 			removeBudgetRecheck,
 			{"planner/limits.go", "transaction.Tasks = plan.ListRevisions(", "_ = plan.ListRevisions("},
 		}},
+		{name: "backfill-earliest-start", edits: []edit{
+			{"agent/core/dispatch.go", "earliestAt > c.now {", "earliestAt > c.now && false {"},
+		}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},
