@@ -20,8 +20,8 @@ const taskSourceHelp = `A task comes from flags, or from YAML or JSON files whos
 may hold many tasks, "-" is standard input, and flags override the files.`
 
 // addTaskSourceFlags adds a flag for each field of a task. The returned function
-// builds the tasks that the flags and the command's arguments describe.
-func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []string) ([]*taskfile.Task, error)) {
+// builds the tasks that the flags and the command's arguments describe. setDefaults fill in what those omit.
+func addTaskSourceFlags(command *cobra.Command, setDefaults ...func(*taskfile.Task)) (readTasks func(arguments []string) ([]*taskfile.Task, error)) {
 	flags, fields := command.Flags(), taskfile.Fields()
 	flags.SortFlags = false
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
@@ -68,6 +68,9 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 			}
 			if len(jobCommand) > 0 {
 				task.SetCommand(jobCommand)
+			}
+			for _, setDefault := range setDefaults {
+				setDefault(task)
 			}
 			if err := errors.Join(err, task.Finish()); err != nil {
 				return nil, exitError{addOrigin(task, err), exitUsage}

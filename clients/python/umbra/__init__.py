@@ -1,6 +1,7 @@
 """Client for the Umbra scheduler. Start with Client.from_config."""
 
 from umbra._client import Client
+from umbra._executor import Executor
 from umbra._model import (
     CheckpointMode,
     Decision,
@@ -20,6 +21,7 @@ __all__ = [
     "CheckpointMode",
     "Client",
     "Decision",
+    "Executor",
     "Outcome",
     "Priority",
     "Reason",

@@ -32,6 +32,7 @@ from umbra._model import (
 from umbra._transfer import (
     TRANSFER_SILENCE_SECONDS,
     ProgressCallback,
+    download_artifact,
     download_files,
     upload_directory,
     upload_file,
@@ -418,6 +419,20 @@ class Client:
         upload = upload_directory if Path(path).is_dir() else upload_file
         upload(self._transport, {"tenant": self._tenant, "name": name}, Path(path), on_progress)
         return name
+
+    def list_artifacts(self) -> dict[str, int]:
+        """Return the size in bytes of each artifact, by name. That includes unfinished uploads."""
+        artifacts = self._list_items("ArtifactService/ListArtifacts", {"tenant": self._tenant}, "artifacts")
+        return {artifact["name"]: int(artifact.get("sizeBytes", 0)) for artifact in artifacts}
+
+    def download_artifact(self, name: str, path: StrPath) -> Path:
+        """Write an artifact to path once it matches its digest. A directory arrives as a tar archive."""
+        download_artifact(self._transport, {"tenant": self._tenant, "name": name}, Path(path))
+        return Path(path)
+
+    def delete_artifact(self, name: str) -> None:
+        """Delete an artifact that no unfinished task needs."""
+        self._transport.call("ArtifactService/DeleteArtifact", {"tenant": self._tenant, "name": name})
 
     def list_outputs(self, request_id: str, *, checkpoint_state: bool = False) -> dict[str, int]:
         """Return the size in bytes of each committed output, by name.

@@ -118,6 +118,21 @@ def format_hidden_name(identity: object, suffix: str) -> str:
     return f".umbra-{hashlib.sha256(json.dumps(identity).encode()).hexdigest()[:32]}.{suffix}"
 
 
+def download_artifact(transport: Transport, key: Message, path: Path) -> None:
+    """Write the artifact that key names to path. It continues an earlier download."""
+    artifact = transport.call("ArtifactService/GetArtifact", key)["artifact"]
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with hold_lock_file(path.with_name(format_hidden_name(key, "lock"))):
+        file = FileDownload(key, artifact["name"], int(artifact.get("sizeBytes", 0)), path)
+        while not file.is_complete:
+            file.append_data(b"")
+            for response in transport.stream(
+                "ArtifactService/ReadArtifact", lambda: key | {"offset": file.offset}, TRANSFER_SILENCE_SECONDS
+            ):
+                file.append_data(b64decode(response.get("data", "")))
+            file.verify_content(artifact["sha256"])
+
+
 def download_files(transport: Transport, key: Message, sizes: dict[str, int], directory: Path) -> list[Path]:
     """Write the outputs that sizes names below directory, and return their paths.
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -56,6 +57,17 @@ func (t *Task) HasGeneratedID() bool { return t.hasGeneratedID }
 
 // SetCommand sets the program and arguments of an exec job.
 func (t *Task) SetCommand(command []string) { t.exec.Command = command }
+
+// SetDefaultDeadline gives a task without a deadline one that is delay after its earliest start.
+func (t *Task) SetDefaultDeadline(delay time.Duration) {
+	start := t.now
+	if earliest := t.Spec.EarliestStart.AsTime(); earliest.After(start) {
+		start = earliest
+	}
+	if t.Spec.Deadline == nil {
+		t.Spec.Deadline, t.isDeadlineRelative = timestamppb.New(start.Add(delay)), true
+	}
+}
 
 // Finish selects the driver, generates a missing request ID, and checks that
 // the required fields are set. The server checks their values.

@@ -1,0 +1,51 @@
+"""The executor, the calls on artifacts and requirements, against the cluster of $UMBRA_CONFIG."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import umbra
+
+PROGRAM = """
+import umbra
+def compute_square(number):
+    return number * number
+if __name__ == "__main__":
+    with umbra.Client.from_config() as client, umbra.Executor(client, power_watts=50) as executor:
+        print(list(executor.map(compute_square, range(4))))
+"""
+
+
+class ExecutorTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = self.enterContext(umbra.Client.from_config())
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    @unittest.skipUnless(Path("/usr/bin/python3").exists(), "jobs have no Python")
+    def test_function_of_main_module_runs_as_tasks(self) -> None:
+        (script := self.directory / "squares.py").write_text(PROGRAM)
+        environment = os.environ | {"PYTHONPATH": str(Path(umbra.__file__).parents[1])}
+        self.assertEqual(subprocess.check_output([sys.executable, script], env=environment), b"[0, 1, 4, 9]\n")
+        with umbra.Executor(self.client) as executor:
+            self.assertIsInstance(executor.submit(int, "text").exception(), ValueError)
+
+    def test_unmet_requirements_fail_the_future(self) -> None:
+        self.assertEqual(self.client.list_platforms()[0]["cellClasses"][0]["labels"]["network"], "false")
+        for executor in (
+            umbra.Executor(self.client, requirements={"network": "true"}),
+            umbra.Executor(self.client, resources={"gpu": 0.5}),
+        ):
+            with executor, self.assertRaisesRegex(RuntimeError, "required labels"):
+                executor.submit(abs, -1).result()
+
+    def test_artifact_is_listed_downloaded_and_deleted(self) -> None:
+        content = os.urandom(3_000_000)
+        (self.directory / "scene").write_bytes(content)
+        name = self.client.upload(self.directory / "scene", "listed-scene")
+        self.assertEqual(self.client.list_artifacts()[name], len(content))
+        self.assertEqual(self.client.download_artifact(name, self.directory / "copy").read_bytes(), content)
+        self.client.delete_artifact(name)
+        self.assertNotIn(name, self.client.list_artifacts())

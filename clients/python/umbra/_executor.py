@@ -1,0 +1,110 @@
+"""A concurrent.futures executor whose calls run as tasks."""
+
+import hashlib
+import io
+import pickle
+import sys
+import tempfile
+import uuid
+import zipfile
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
+from datetime import timedelta
+from functools import cache, partial
+from pathlib import Path
+from typing import Any, ParamSpec, TypeVar
+
+from umbra._client import Client
+from umbra._model import TaskSpec, TaskState
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+# As in multiprocessing, the main module runs under another name, so that its guard holds.
+JOB_PROGRAM = """
+import importlib.util, pickle, sys, traceback
+if name := sys.argv[1]:
+    sys.path.append("/umbra/inputs/umbra-client.zip")
+    alias = "__mp_main__" if name == "__main__" else name
+    spec = importlib.util.spec_from_file_location(alias, "/umbra/inputs/umbra-module.py")
+    sys.modules[name] = sys.modules[alias] = module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+try:
+    with open("/umbra/inputs/umbra-call", "rb") as file:
+        outcome = pickle.dumps((pickle.load(file)(), None))
+except Exception as error:
+    traceback.print_exc()
+    outcome = pickle.dumps((None, error))
+with open("umbra-outcome", "wb") as file:
+    file.write(outcome)
+"""
+
+
+class Executor(ThreadPoolExecutor):
+    """Runs each call as a task, up to max_workers at once. The other keywords are fields of TaskSpec.
+
+    Functions, arguments and results must be picklable. The file that defines a function is sent along,
+    unless it is part of a package or the standard library. The job's image must have all other modules.
+    """
+
+    def __init__(self, client: Client, max_workers: int = 64, **spec_fields: Any) -> None:
+        super().__init__(max_workers)
+        defaults: dict[str, Any] = {
+            "power_watts": 100,
+            "duration": timedelta(minutes=10),
+            "deadline": timedelta(days=1),
+        }
+        self._client = client
+        self._spec = TaskSpec(command=["python3", "-c", JOB_PROGRAM], **(defaults | spec_fields))
+        sys.modules.setdefault("__mp_main__", sys.modules["__main__"])
+
+    def submit(
+        self, fn: Callable[Parameters, Result], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Future[Result]:
+        call = partial(fn, *args, **kwargs)
+        return super().submit(self._run_call, getattr(call.func, "__module__", None) or "", pickle.dumps(call))
+
+    def _upload_content(self, directory: str, content: bytes) -> str:
+        path = Path(directory, f"sha256-{hashlib.sha256(content).hexdigest()}")
+        path.write_bytes(content)
+        return self._client.upload(path)
+
+    def _run_call(self, module_name: str, call: bytes) -> Any:
+        request_id = f"call-{uuid.uuid4().hex}"
+        with tempfile.TemporaryDirectory() as directory:
+            inputs = {**self._spec.inputs, "umbra-call": self._upload_content(directory, call)}
+            if source := read_module_source(module_name):
+                inputs["umbra-module.py"] = self._upload_content(directory, source)
+                inputs["umbra-client.zip"] = self._upload_content(directory, archive_client())
+            command = [*self._spec.command, module_name if source else ""]
+            spec = replace(self._spec, command=command, inputs=inputs, output_paths=["umbra-outcome"])
+            self._client.submit(request_id, spec)
+            task = self._client.wait(request_id)
+            if task.state != TaskState.SUCCEEDED:
+                cause = task.failure or task.decision.reason.message
+                raise RuntimeError(f"task {request_id} is {task.state.name}: {cause}")
+            self._client.download_outputs(request_id, directory)
+            result, error = pickle.loads(Path(directory, "umbra-outcome").read_bytes())
+        if error is not None:
+            raise error
+        return result
+
+
+@cache
+def archive_client() -> bytes:
+    """Return this package as a ZIP file without timestamps. The script that creates an Executor imports it."""
+    content = io.BytesIO()
+    with zipfile.ZipFile(content, "w") as archive:
+        for path in sorted(Path(__file__).parent.glob("*.py")):
+            archive.writestr(zipfile.ZipInfo(f"umbra/{path.name}"), path.read_bytes())
+    return content.getvalue()
+
+
+def read_module_source(name: str) -> bytes:
+    """Return the source of a module that is a single file outside the standard library, or else nothing."""
+    module = sys.modules.get(name)
+    path = getattr(module, "__file__", None) or ""
+    if "." in name or name in sys.stdlib_module_names or hasattr(module, "__path__") or not path.endswith(".py"):
+        return b""
+    return Path(path).read_bytes()

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+)
+
+func TestRunBehavesLikeLocalCommand(t *testing.T) {
+	sandboxtest.SkipIfUnavailable(t, sandbox.Probe(false, nil))
+	t.Setenv("UMBRA_CONFIG", clustertest.Start(t, devcluster.NewShape(1, 1)).ConfigPath)
+	t.Setenv("UMBRA_TOKEN", "")
+	t.Setenv("UMBRA_TENANT", "example")
+	binary := clustertest.BuildBinary(t)
+
+	t.Run("streams and exit status", func(t *testing.T) {
+		result := executeCommand(t, "", "run", "--", "sh", "-c", "echo result; echo warning >&2; exit 42")
+		if result.exitCode != 42 || result.stdout != "result\n" || !strings.HasPrefix(result.stderr, "warning\n") {
+			t.Errorf("result = %+v, expected the job's streams and exit status 42", result)
+		}
+		expectCommand(t, "run --power 1MW -- true", exitTaskFailed, "too large")
+	})
+	t.Run("SIGTERM cancels", func(t *testing.T) {
+		command := exec.CommandContext(t.Context(), binary, "run", "--id", "endless", "--", "sh", "-c", "echo started; sleep 3000")
+		stdout := bufio.NewReader(require.Value(command.StdoutPipe()))
+		require.NoError(t, command.Start())
+		require.Value(stdout.ReadString('\n'))
+		expectCommand(t, "run --id endless -- true", exitFailure, "another spec")
+		expectCommand(t, "task get endless", 0, "RUNNING")
+
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+
+		if err := command.Wait(); command.ProcessState.ExitCode() != exitInterrupted {
+			t.Errorf("Wait error = %v, expected exit status %d", err, exitInterrupted)
+		}
+		expectCommand(t, "task get endless", 0, "CANCELLED")
+	})
+	t.Run("make", func(t *testing.T) {
+		makefile := require.Value(filepath.Abs("../../examples/make/Makefile"))
+		t.Chdir(t.TempDir())
+		t.Setenv("PATH", filepath.Dir(binary)+":"+os.Getenv("PATH"))
+		for name, content := range map[string]string{"a.txt": "one two", "b.txt": "one two", "c.txt": "x y z"} {
+			require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
+		}
+		if _, err := exec.LookPath("make"); err != nil {
+			t.Skip(err)
+		}
+
+		output, err := exec.CommandContext(t.Context(), "make", "-j3", "-f", makefile).CombinedOutput()
+
+		if total, _ := os.ReadFile("total"); err != nil || string(total) != "7\n" {
+			t.Errorf("total = %q with error %v, expected 7; output: %s", total, err, output)
+		}
+	})
+}
