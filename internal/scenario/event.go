@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Event is one line after the fleet line: *Submit, *Cancel, *Approve, *Limit,
+// Event is one line after the fleet line: *Submit, *Ingest, *Cancel, *Approve, *Limit,
 // *Link, *Degrade, *Recover, *Quota, *Fault or *End.
 type Event interface {
 	// GetTime returns the event's offset from the start of the run.
@@ -69,7 +69,25 @@ type Submit struct {
 	Platforms []string `json:"platforms,omitempty"`
 	// Cells is where the job prefers to start.
 	Cells []string `json:"cells,omitempty"`
+	// ActualDurationSeconds and ActualPowerWatts are what the job really needs. The scheduler is told neither.
+	ActualDurationSeconds float64 `json:"actual_duration_seconds,omitempty"`
+	ActualPowerWatts      float64 `json:"actual_power_watts,omitempty"`
+	DisablePrediction     bool    `json:"disable_prediction,omitempty"`
+	Group                 string  `json:"group,omitempty"`
+	// DependsOn lists earlier request IDs of Group.
+	DependsOn []string `json:"depends_on,omitempty"`
+	Inputs    []Input  `json:"inputs,omitempty"`
+	// OutputBytes is the size of the job's result, and at most StateBytes. The scheduler is not told it.
+	OutputBytes int64 `json:"output_bytes,omitempty"`
 }
+
+// GetActualDurationSeconds returns ActualDurationSeconds, or DurationSeconds if it is omitted.
+func (s *Submit) GetActualDurationSeconds() float64 {
+	return cmp.Or(s.ActualDurationSeconds, s.DurationSeconds)
+}
+
+// GetActualPowerWatts returns ActualPowerWatts, or PowerWatts if it is omitted.
+func (s *Submit) GetActualPowerWatts() float64 { return cmp.Or(s.ActualPowerWatts, s.PowerWatts) }
 
 // GetMinPowerWatts returns MinPowerWatts, or PowerWatts for a rigid job.
 func (s *Submit) GetMinPowerWatts() float64 { return cmp.Or(s.MinPowerWatts, s.PowerWatts) }
@@ -83,8 +101,10 @@ func (s *Submit) GetPriority() string { return cmp.Or(s.Priority, PriorityStanda
 // GetDirtyFraction returns DirtyFraction, or 0.1 if it is omitted.
 func (s *Submit) GetDirtyFraction() float64 { return getOrDefault(s.DirtyFraction, 0.1) }
 
-// GetWattSeconds returns what the task adds to goodput if it finishes in time.
-func (s *Submit) GetWattSeconds() float64 { return s.PowerWatts * s.DurationSeconds }
+// GetWattSeconds returns the task's true work, which it adds to goodput if its whole pipeline finishes in time.
+func (s *Submit) GetWattSeconds() float64 {
+	return s.GetActualPowerWatts() * s.GetActualDurationSeconds()
+}
 
 func (s *Submit) validate(fleet *Fleet) error {
 	errs := []error{
@@ -98,6 +118,9 @@ func (s *Submit) validate(fleet *Fleet) error {
 		checkRange("state_bytes", float64(s.StateBytes), 0, 1e15),
 		checkRange("dirty_fraction", s.GetDirtyFraction(), 0, 1),
 		checkRange("checkpoint_interval_seconds", s.CheckpointIntervalSeconds, 0, maxSeconds),
+		checkRange("actual_duration_seconds", s.ActualDurationSeconds, 0, maxSeconds),
+		checkRange("actual_power_watts", s.ActualPowerWatts, 0, max(0, s.PowerWatts)),
+		s.validateData(),
 	}
 	for _, name := range s.Platforms {
 		if _, err := fleet.ParsePlatformName(name); err != nil {

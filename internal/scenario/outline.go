@@ -53,6 +53,8 @@ func ReadOutline(path string) (*Outline, error) {
 			if _, ok := outline.approveTimes[event.TaskKey]; event.Approved && !ok {
 				outline.approveTimes[event.TaskKey] = event.At
 			}
+		case *Ingest:
+			addTenant(event.Tenant)
 		case *Quota:
 			addTenant(event.Tenant)
 		case *Limit:

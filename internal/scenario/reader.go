@@ -186,6 +186,7 @@ func ParseFleet(line string) (Fleet, error) { return parseFleet([]byte(line)) }
 
 var eventConstructors = map[string]func() Event{
 	"submit":  func() Event { return new(Submit) },
+	"ingest":  func() Event { return new(Ingest) },
 	"cancel":  func() Event { return new(Cancel) },
 	"approve": func() Event { return new(Approve) },
 	"limit":   func() Event { return new(Limit) },
@@ -210,7 +211,7 @@ func parseEvent(line []byte) (Event, error) {
 	}
 	newEvent, ok := eventConstructors[probe.Type]
 	if !ok {
-		return nil, fmt.Errorf("unknown type %q: expected submit, cancel, approve, limit, link, degrade, recover, quota, fault or end", probe.Type)
+		return nil, fmt.Errorf("unknown type %q: expected submit, ingest, cancel, approve, limit, link, degrade, recover, quota, fault or end", probe.Type)
 	}
 	event := newEvent()
 	switch err := decodeStrictly(line, event); {
@@ -242,7 +243,7 @@ func decodeStrictly(line []byte, target any) error {
 	return nil
 }
 
-var integerFieldPattern = regexp.MustCompile(`"(platforms|cells_per_platform|state_bytes|weight)"\s*:\s*[-+.\deE]+`)
+var integerFieldPattern = regexp.MustCompile(`"(platforms|cells_per_platform|state_bytes|output_bytes|size_bytes|weight)"\s*:\s*[-+.\deE]+`)
 
 // rewriteWholeNumber spells 2e7 and 20000000.0 as 20000000. JSON has one type
 // of number, but encoding/json decodes only the last form into an integer.
@@ -262,6 +263,9 @@ func describeJSONError(err error) error {
 			return fmt.Errorf("the line is a JSON %s, expected an object", typeError.Value)
 		}
 		field := typeError.Field[strings.LastIndex(typeError.Field, ".")+1:]
+		if typeError.Type == reflect.TypeFor[[]Input]() {
+			return fmt.Errorf("%s is a JSON %s, expected an array of objects", field, typeError.Value)
+		}
 		return fmt.Errorf("%s is a JSON %s, expected %s", field, typeError.Value, describeKind(typeError.Type.Kind()))
 	}
 	if _, ok := errors.AsType[*json.SyntaxError](err); ok {

@@ -562,6 +562,8 @@ type TaskSpec struct {
 	// Number of non-zero exits after which the task fails. Default: 1.
 	MaxAttempts      int32 `protobuf:"varint,17,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	ForbidSuspension bool  `protobuf:"varint,18,opt,name=forbid_suspension,json=forbidSuspension,proto3" json:"forbid_suspension,omitempty"`
+	// The task is planned from its declaration alone, and not from the tenant's earlier jobs.
+	DisablePrediction bool `protobuf:"varint,460,opt,name=disable_prediction,json=disablePrediction,proto3" json:"disable_prediction,omitempty"`
 	// Types that are valid to be assigned to Driver:
 	//
 	//	*TaskSpec_Synthetic
@@ -745,6 +747,13 @@ func (x *TaskSpec) GetForbidSuspension() bool {
 	return false
 }
 
+func (x *TaskSpec) GetDisablePrediction() bool {
+	if x != nil {
+		return x.DisablePrediction
+	}
+	return false
+}
+
 func (x *TaskSpec) GetDriver() isTaskSpec_Driver {
 	if x != nil {
 		return x.Driver
@@ -908,6 +917,12 @@ type SyntheticJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Share of the state rewritten per checkpoint interval. Default: 0.1.
 	DirtyFraction *float64 `protobuf:"fixed64,1,opt,name=dirty_fraction,json=dirtyFraction,proto3,oneof" json:"dirty_fraction,omitempty"`
+	// The run time that the job really needs. Default: duration. A job that sets it may overrun, as a program does.
+	ActualDuration *durationpb.Duration `protobuf:"bytes,460,opt,name=actual_duration,json=actualDuration,proto3" json:"actual_duration,omitempty"`
+	// What the job really draws while nothing throttles it. Default: power_watts. The planner reads neither value.
+	ActualPowerWatts float64 `protobuf:"fixed64,461,opt,name=actual_power_watts,json=actualPowerWatts,proto3" json:"actual_power_watts,omitempty"`
+	// The size of the output "data", which commits with the job's success. Default: no such output.
+	OutputBytes   int64 `protobuf:"varint,462,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +960,27 @@ func (*SyntheticJob) Descriptor() ([]byte, []int) {
 func (x *SyntheticJob) GetDirtyFraction() float64 {
 	if x != nil && x.DirtyFraction != nil {
 		return *x.DirtyFraction
+	}
+	return 0
+}
+
+func (x *SyntheticJob) GetActualDuration() *durationpb.Duration {
+	if x != nil {
+		return x.ActualDuration
+	}
+	return nil
+}
+
+func (x *SyntheticJob) GetActualPowerWatts() float64 {
+	if x != nil {
+		return x.ActualPowerWatts
+	}
+	return 0
+}
+
+func (x *SyntheticJob) GetOutputBytes() int64 {
+	if x != nil {
+		return x.OutputBytes
 	}
 	return 0
 }
@@ -1827,6 +1863,85 @@ func (x *Move) GetReservation() []*Segment {
 	return nil
 }
 
+// Prediction is what a job is expected to use, judging by its tenant's finished jobs.
+type Prediction struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Duration *durationpb.Duration   `protobuf:"bytes,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The mean draw.
+	PowerWatts  float64 `protobuf:"fixed64,2,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
+	StateBytes  int64   `protobuf:"varint,3,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	OutputBytes int64   `protobuf:"varint,4,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	// How many jobs with the same image, program and declaration it follows from. With 0, it follows from the tenant's other jobs.
+	SimilarJobCount uint32 `protobuf:"varint,5,opt,name=similar_job_count,json=similarJobCount,proto3" json:"similar_job_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Prediction) Reset() {
+	*x = Prediction{}
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prediction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prediction) ProtoMessage() {}
+
+func (x *Prediction) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prediction.ProtoReflect.Descriptor instead.
+func (*Prediction) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Prediction) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *Prediction) GetPowerWatts() float64 {
+	if x != nil {
+		return x.PowerWatts
+	}
+	return 0
+}
+
+func (x *Prediction) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Prediction) GetOutputBytes() int64 {
+	if x != nil {
+		return x.OutputBytes
+	}
+	return 0
+}
+
+func (x *Prediction) GetSimilarJobCount() uint32 {
+	if x != nil {
+		return x.SimilarJobCount
+	}
+	return 0
+}
+
 // Task is the current state of a request.
 type Task struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1875,6 +1990,8 @@ type Task struct {
 	// Measured for a program, as of its last checkpoint or its exit. It omits work that was discarded.
 	CpuTime         *durationpb.Duration `protobuf:"bytes,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	PeakMemoryBytes int64                `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	// Absent if the task is planned from its declaration.
+	Prediction *Prediction `protobuf:"bytes,460,opt,name=prediction,proto3" json:"prediction,omitempty"`
 	// Set once the task was approved or denied.
 	Verdict *Verdict `protobuf:"bytes,92,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// The time by which the task should finish so that the tasks that depend on it
@@ -1891,7 +2008,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2020,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2033,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Task) GetTenant() string {
@@ -2136,6 +2253,13 @@ func (x *Task) GetPeakMemoryBytes() int64 {
 	return 0
 }
 
+func (x *Task) GetPrediction() *Prediction {
+	if x != nil {
+		return x.Prediction
+	}
+	return nil
+}
+
 func (x *Task) GetVerdict() *Verdict {
 	if x != nil {
 		return x.Verdict
@@ -2175,7 +2299,7 @@ var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\f\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc4\f\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -2198,7 +2322,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x0f \x01(\x03R\vmemoryBytes\x12<\n" +
 	"\fmax_duration\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vmaxDuration\x12!\n" +
 	"\fmax_attempts\x18\x11 \x01(\x05R\vmaxAttempts\x12+\n" +
-	"\x11forbid_suspension\x18\x12 \x01(\bR\x10forbidSuspension\x126\n" +
+	"\x11forbid_suspension\x18\x12 \x01(\bR\x10forbidSuspension\x12.\n" +
+	"\x12disable_prediction\x18\xcc\x03 \x01(\bR\x11disablePrediction\x126\n" +
 	"\tsynthetic\x18\x13 \x01(\v2\x16.umbra.v1.SyntheticJobH\x00R\tsynthetic\x12'\n" +
 	"\x04exec\x18\x14 \x01(\v2\x11.umbra.v1.ExecJobH\x00R\x04exec\x12A\n" +
 	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
@@ -2225,9 +2350,12 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\v_heat_watts\"8\n" +
 	"\fArrayElement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"M\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xe5\x01\n" +
 	"\fSyntheticJob\x12*\n" +
-	"\x0edirty_fraction\x18\x01 \x01(\x01H\x00R\rdirtyFraction\x88\x01\x01B\x11\n" +
+	"\x0edirty_fraction\x18\x01 \x01(\x01H\x00R\rdirtyFraction\x88\x01\x01\x12C\n" +
+	"\x0factual_duration\x18\xcc\x03 \x01(\v2\x19.google.protobuf.DurationR\x0eactualDuration\x12-\n" +
+	"\x12actual_power_watts\x18\xcd\x03 \x01(\x01R\x10actualPowerWatts\x12\"\n" +
+	"\foutput_bytes\x18\xce\x03 \x01(\x03R\voutputBytesB\x11\n" +
 	"\x0f_dirty_fraction\"\xff\x01\n" +
 	"\aExecJob\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
@@ -2314,7 +2442,16 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xc8\r\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xd4\x01\n" +
+	"\n" +
+	"Prediction\x125\n" +
+	"\bduration\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12\x1f\n" +
+	"\vpower_watts\x18\x02 \x01(\x01R\n" +
+	"powerWatts\x12\x1f\n" +
+	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
+	"stateBytes\x12!\n" +
+	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xff\r\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2353,7 +2490,10 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x0eloss_with_cell\x18@ \x01(\v2\x19.google.protobuf.DurationR\flossWithCell\x12G\n" +
 	"\x12loss_with_platform\x18A \x01(\v2\x19.google.protobuf.DurationR\x10lossWithPlatform\x124\n" +
 	"\bcpu_time\x18Z \x01(\v2\x19.google.protobuf.DurationR\acpuTime\x12*\n" +
-	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12+\n" +
+	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x125\n" +
+	"\n" +
+	"prediction\x18\xcc\x03 \x01(\v2\x14.umbra.v1.PredictionR\n" +
+	"prediction\x12+\n" +
 	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdict\x127\n" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
@@ -2455,7 +2595,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
@@ -2479,78 +2619,82 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(*Checkpoint)(nil),            // 19: umbra.v1.Checkpoint
 	(*Output)(nil),                // 20: umbra.v1.Output
 	(*Move)(nil),                  // 21: umbra.v1.Move
-	(*Task)(nil),                  // 22: umbra.v1.Task
-	nil,                           // 23: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 24: umbra.v1.TaskSpec.RequirementsEntry
-	nil,                           // 25: umbra.v1.TaskSpec.ResourcesEntry
-	nil,                           // 26: umbra.v1.ExecJob.EnvEntry
-	nil,                           // 27: umbra.v1.ExecJob.SecretsEntry
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*Prediction)(nil),            // 22: umbra.v1.Prediction
+	(*Task)(nil),                  // 23: umbra.v1.Task
+	nil,                           // 24: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 25: umbra.v1.TaskSpec.RequirementsEntry
+	nil,                           // 26: umbra.v1.TaskSpec.ResourcesEntry
+	nil,                           // 27: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 28: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	28, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	29, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	29, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	30, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	28, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	29, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	23, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	29, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	30, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	24, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
 	11, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	28, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	29, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
 	9,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
 	10, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
 	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	28, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	29, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
 	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
-	24, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
-	25, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
-	26, // 15: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	27, // 16: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	29, // 17: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 18: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 19: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	29, // 20: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	29, // 21: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 22: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	29, // 23: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 24: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	29, // 25: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	13, // 26: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	14, // 27: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	15, // 28: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	16, // 29: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	12, // 30: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
-	29, // 31: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	29, // 32: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	29, // 33: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	20, // 34: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	29, // 35: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	18, // 36: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 37: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	17, // 38: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 39: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	29, // 40: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	29, // 41: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	29, // 42: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	18, // 43: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	19, // 44: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	28, // 45: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	21, // 46: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 47: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	19, // 48: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	28, // 49: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	28, // 50: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	28, // 51: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	28, // 52: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	28, // 53: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	28, // 54: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	12, // 55: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	29, // 56: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	25, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
+	26, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
+	29, // 15: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
+	27, // 16: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	28, // 17: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	30, // 18: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 19: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 20: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	30, // 21: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	30, // 22: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 23: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	30, // 24: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 25: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	30, // 26: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	13, // 27: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	14, // 28: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	15, // 29: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	16, // 30: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	12, // 31: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	30, // 32: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	30, // 33: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	30, // 34: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	20, // 35: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	30, // 36: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	18, // 37: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	29, // 38: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
+	2,  // 39: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	17, // 40: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 41: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	30, // 42: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	30, // 43: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	30, // 44: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	18, // 45: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	19, // 46: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	29, // 47: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	21, // 48: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 49: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	19, // 50: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	29, // 51: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	29, // 52: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	29, // 53: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	29, // 54: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	29, // 55: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	29, // 56: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	22, // 57: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
+	12, // 58: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	30, // 59: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2563,14 +2707,14 @@ func file_umbra_v1_task_proto_init() {
 		(*TaskSpec_Exec)(nil),
 	}
 	file_umbra_v1_task_proto_msgTypes[2].OneofWrappers = []any{}
-	file_umbra_v1_task_proto_msgTypes[15].OneofWrappers = []any{}
+	file_umbra_v1_task_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

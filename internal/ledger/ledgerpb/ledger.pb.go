@@ -450,6 +450,9 @@ type Spec struct {
 	Exec *v1.ExecJob `protobuf:"bytes,19,opt,name=exec,proto3" json:"exec,omitempty"`
 	// Expected share of the state rewritten per checkpoint interval, in millionths.
 	DirtyMillionths int64 `protobuf:"varint,20,opt,name=dirty_millionths,json=dirtyMillionths,proto3" json:"dirty_millionths,omitempty"`
+	// Nil for a program, and for a synthetic job that uses what it declares and has no sized output.
+	SyntheticUsage    *SyntheticUsage `protobuf:"bytes,460,opt,name=synthetic_usage,json=syntheticUsage,proto3" json:"synthetic_usage,omitempty"`
+	DisablePrediction bool            `protobuf:"varint,461,opt,name=disable_prediction,json=disablePrediction,proto3" json:"disable_prediction,omitempty"`
 	// Resolved at submission. Unspecified for a synthetic job, and in a spec that 0.1.0 stored; read it with ledger.GetCheckpointMode.
 	CheckpointMode v1.CheckpointMode `protobuf:"varint,21,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
 	// The name of the signal that precedes the final checkpoint of a move; empty for none.
@@ -652,6 +655,20 @@ func (x *Spec) GetDirtyMillionths() int64 {
 		return x.DirtyMillionths
 	}
 	return 0
+}
+
+func (x *Spec) GetSyntheticUsage() *SyntheticUsage {
+	if x != nil {
+		return x.SyntheticUsage
+	}
+	return nil
+}
+
+func (x *Spec) GetDisablePrediction() bool {
+	if x != nil {
+		return x.DisablePrediction
+	}
+	return false
 }
 
 func (x *Spec) GetCheckpointMode() v1.CheckpointMode {
@@ -1465,8 +1482,10 @@ type Task struct {
 	Dispatch *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
 	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// What a save would store by the last measurement of an agent, with a margin; 0 before the first. See ledger.EstimateStateBytes.
-	MeasuredStateBytes int64    `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
-	Verdict            *Verdict `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	MeasuredStateBytes int64 `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
+	// Nil if the task is planned from its declaration. Read it with ledger.GetExpectedDuration and the like.
+	Prediction *Prediction `protobuf:"bytes,460,opt,name=prediction,proto3" json:"prediction,omitempty"`
+	Verdict    *Verdict    `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
 	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
@@ -1770,6 +1789,13 @@ func (x *Task) GetMeasuredStateBytes() int64 {
 		return x.MeasuredStateBytes
 	}
 	return 0
+}
+
+func (x *Task) GetPrediction() *Prediction {
+	if x != nil {
+		return x.Prediction
+	}
+	return nil
 }
 
 func (x *Task) GetVerdict() *Verdict {
@@ -4672,7 +4698,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -4688,7 +4714,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
-	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xd7\v\n" +
+	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xcf\f\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -4711,7 +4737,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmax_attempts\x18\x11 \x01(\rR\vmaxAttempts\x12+\n" +
 	"\x11forbid_suspension\x18\x12 \x01(\bR\x10forbidSuspension\x12%\n" +
 	"\x04exec\x18\x13 \x01(\v2\x11.umbra.v1.ExecJobR\x04exec\x12)\n" +
-	"\x10dirty_millionths\x18\x14 \x01(\x03R\x0fdirtyMillionths\x12A\n" +
+	"\x10dirty_millionths\x18\x14 \x01(\x03R\x0fdirtyMillionths\x12F\n" +
+	"\x0fsynthetic_usage\x18\xcc\x03 \x01(\v2\x1c.umbra.ledger.SyntheticUsageR\x0esyntheticUsage\x12.\n" +
+	"\x12disable_prediction\x18\xcd\x03 \x01(\bR\x11disablePrediction\x12A\n" +
 	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
 	"\vstop_signal\x18\x16 \x01(\tR\n" +
 	"stopSignal\x12*\n" +
@@ -4791,7 +4819,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xe3\x10\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x9e\x11\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4836,7 +4864,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ffenced_instance\x18\xac\x02 \x01(\v2\x1c.umbra.ledger.FencedInstanceR\x0efencedInstance\x123\n" +
 	"\bdispatch\x18\xa4\x03 \x01(\v2\x16.umbra.ledger.DispatchR\bdispatch\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
-	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x12/\n" +
+	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x129\n" +
+	"\n" +
+	"prediction\x18\xcc\x03 \x01(\v2\x18.umbra.ledger.PredictionR\n" +
+	"prediction\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x1f\n" +
@@ -5228,23 +5259,25 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Quota)(nil),             // 43: umbra.ledger.Quota
 	(v1.Priority)(0),          // 44: umbra.v1.Priority
 	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 46: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 47: umbra.v1.ArrayElement
-	(*Label)(nil),             // 48: umbra.ledger.Label
-	(*DeviceRequest)(nil),     // 49: umbra.ledger.DeviceRequest
-	(*Segment)(nil),           // 50: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 51: umbra.ledger.FencedInstance
-	(*Dispatch)(nil),          // 52: umbra.ledger.Dispatch
-	(Phase)(0),                // 53: umbra.ledger.Phase
-	(*Eviction)(nil),          // 54: umbra.ledger.Eviction
-	(Rank)(0),                 // 55: umbra.ledger.Rank
-	(*Lease)(nil),             // 56: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 57: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 58: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 59: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 60: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 61: umbra.v1.Output
-	(*Devices)(nil),           // 62: umbra.ledger.Devices
+	(*SyntheticUsage)(nil),    // 46: umbra.ledger.SyntheticUsage
+	(v1.CheckpointMode)(0),    // 47: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 48: umbra.v1.ArrayElement
+	(*Label)(nil),             // 49: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 50: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 51: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 52: umbra.ledger.FencedInstance
+	(*Dispatch)(nil),          // 53: umbra.ledger.Dispatch
+	(*Prediction)(nil),        // 54: umbra.ledger.Prediction
+	(Phase)(0),                // 55: umbra.ledger.Phase
+	(*Eviction)(nil),          // 56: umbra.ledger.Eviction
+	(Rank)(0),                 // 57: umbra.ledger.Rank
+	(*Lease)(nil),             // 58: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 59: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 60: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 61: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 62: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 63: umbra.v1.Output
+	(*Devices)(nil),           // 64: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -5261,78 +5294,80 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	42, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
 	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	46, // 14: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	10, // 15: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	6,  // 16: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	47, // 17: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	7,  // 18: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	48, // 19: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
-	49, // 20: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
-	44, // 21: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	7,  // 22: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
-	7,  // 23: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
-	0,  // 24: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 25: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 26: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	21, // 27: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	50, // 28: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	24, // 29: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	25, // 30: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	20, // 31: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	17, // 32: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 33: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	51, // 34: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	52, // 35: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
-	12, // 36: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	14, // 37: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	13, // 38: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 39: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	53, // 40: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	54, // 41: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	55, // 42: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	56, // 43: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	24, // 44: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 45: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	57, // 46: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	58, // 47: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	59, // 48: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 49: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 50: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	60, // 51: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 52: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 53: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	61, // 54: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	50, // 55: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	58, // 56: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 57: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 58: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 59: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 60: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 61: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 62: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 63: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 64: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 65: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 66: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 67: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 68: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 69: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 70: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 71: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 72: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	48, // 73: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	62, // 74: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	35, // 75: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 76: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	37, // 77: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 78: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	36, // 79: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 80: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	46, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
+	47, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	10, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	6,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	48, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	7,  // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	49, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	50, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	44, // 22: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	7,  // 23: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	7,  // 24: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	0,  // 25: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 26: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 27: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	21, // 28: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	51, // 29: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	24, // 30: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	25, // 31: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	20, // 32: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	17, // 33: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 34: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	52, // 35: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	53, // 36: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	12, // 37: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	54, // 38: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
+	14, // 39: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	13, // 40: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	21, // 41: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	55, // 42: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	56, // 43: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	57, // 44: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	58, // 45: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	24, // 46: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	23, // 47: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	59, // 48: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	60, // 49: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	61, // 50: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	22, // 51: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	14, // 52: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	62, // 53: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	18, // 54: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	23, // 55: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	63, // 56: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	51, // 57: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	60, // 58: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	23, // 59: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	28, // 60: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	27, // 61: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	23, // 62: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	23, // 63: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	23, // 64: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	33, // 65: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 66: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	34, // 67: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	37, // 68: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 69: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	30, // 70: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	31, // 71: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	32, // 72: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	33, // 73: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	19, // 74: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	49, // 75: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	64, // 76: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	35, // 77: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	36, // 78: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	37, // 79: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	37, // 80: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	36, // 81: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 82: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5345,6 +5380,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()
+	file_ledger_ledgerpb_usage_proto_init()
 	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
 	file_ledger_ledgerpb_ledger_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}

@@ -64,7 +64,7 @@ func TestToLedgerSpecNamesTheInvalidField(t *testing.T) {
 		{"labels", func(s *spec) { s.Labels = map[string]string{"": "x"} }},
 		{"synthetic", func(s *spec) { s.Driver = nil }},
 		{"synthetic.dirty_fraction", func(s *spec) { s.GetSynthetic().DirtyFraction = new(1.5) }},
-		{"inputs", func(s *spec) { s.OutputPaths = []string{"out"} }},
+		{"image", func(s *spec) { s.OutputPaths = []string{"out"} }},
 		{"exec.command", func(s *spec) { setExec(s) }},
 		{"exec.command", func(s *spec) { setExec(s, "echo", "a\x00") }},
 		{"exec.env", func(s *spec) { setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_EPOCH": "9"} }},

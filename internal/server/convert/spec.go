@@ -85,13 +85,14 @@ func (c *Checker) convertTimes(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec)
 	}
 	maxDuration := c.ConvertDuration("spec.max_duration", spec.MaxDuration, MaxDuration)
 	converted.MaxDuration = cmp.Or(maxDuration, converted.Duration)
-	converted.MayOverrun = maxDuration == 0 && spec.GetExec() != nil
+	converted.MayOverrun = maxDuration == 0 && (spec.GetExec() != nil || spec.GetSynthetic().GetActualDuration() != nil)
 	if spec.MaxDuration != nil && maxDuration < converted.Duration {
 		c.Fail("spec.max_duration", "is %s, which is less than duration=%s", spec.MaxDuration.AsDuration(), spec.Duration.AsDuration())
 	}
 	if float64(max(converted.Power, converted.Heat))*float64(converted.MaxDuration) > maxWork {
 		c.Fail("spec.power_watts", "or heat_watts, times the duration, exceeds %d W for one year", MaxCellWatts)
 	}
+	converted.DisablePrediction = spec.DisablePrediction
 	c.requireField("spec.deadline", spec.Deadline != nil)
 	converted.Deadline = c.ConvertTimestamp("spec.deadline", spec.Deadline)
 	converted.EarliestStart = c.ConvertTimestamp("spec.earliest_start", spec.EarliestStart)
@@ -105,9 +106,14 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 		if synthetic.DirtyFraction != nil {
 			dirtyFraction = *synthetic.DirtyFraction
 		}
-		if len(spec.Inputs) > 0 || len(spec.OutputPaths) > 0 || spec.Image != "" {
-			c.Fail("spec.inputs", "like spec.image and spec.output_paths, require spec.exec")
+		if len(spec.OutputPaths) > 0 || spec.Image != "" {
+			c.Fail("spec.image", "and spec.output_paths require spec.exec")
 		}
+		if len(spec.Inputs) > 0 && spec.StateBytes == 0 {
+			c.Fail("spec.inputs", "require spec.exec or a positive spec.state_bytes")
+		}
+		converted.Inputs = c.convertInputs(spec.Inputs)
+		c.convertSyntheticUsage(synthetic, converted)
 	case exec != nil:
 		converted.Exec = c.checkExec(exec)
 		converted.StateBytes = cmp.Or(converted.StateBytes, defaultExecStateBytes)
@@ -196,6 +202,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		MinPowerWatts:      toWatts(spec.MinPower),
 		HeatWatts:          new(toWatts(spec.Heat)),
 		Duration:           toDuration(spec.Duration),
+		DisablePrediction:  spec.DisablePrediction,
 		Deadline:           timestamppb.New(time.UnixMilli(spec.Deadline)),
 		Priority:           spec.Priority,
 		StateBytes:         spec.StateBytes,
@@ -217,7 +224,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		StopGracePeriod:    toDuration(spec.StopGracePeriod),
 		ForbidSuspension:   spec.ForbidSuspension,
 	}
-	if spec.MaxDuration != spec.Duration || spec.Exec != nil && !spec.MayOverrun {
+	if spec.MaxDuration != spec.Duration || (spec.Exec != nil || spec.SyntheticUsage.GetDuration() != 0) && !spec.MayOverrun {
 		converted.MaxDuration = toDuration(spec.MaxDuration)
 	}
 	for _, input := range spec.Inputs {
@@ -230,7 +237,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 	if spec.Exec != nil {
 		converted.Driver = &umbrav1.TaskSpec_Exec{Exec: spec.Exec}
 	} else {
-		converted.Driver = &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{DirtyFraction: new(float64(spec.DirtyMillionths) / 1e6)}}
+		converted.Driver = &umbrav1.TaskSpec_Synthetic{Synthetic: toAPISyntheticJob(spec)}
 	}
 	return converted
 }

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// GetExpectedDuration returns the task's predicted run time at full power, or else its declared one.
+func GetExpectedDuration(task *ledgerpb.Task) int64 {
+	return cmp.Or(task.Prediction.GetDuration(), task.Spec.Duration)
+}
+
+// GetExpectedPower returns the task's predicted mean draw, or else its declared power.
+func GetExpectedPower(task *ledgerpb.Task) int64 {
+	return cmp.Or(task.Prediction.GetPower(), task.Spec.Power)
+}
+
+// GetExpectedOutputBytes returns the size of the results of similar jobs. Without any, it
+// returns the declared size of the state directory, which bounds the output paths.
+func GetExpectedOutputBytes(task *ledgerpb.Task) int64 {
+	if task.Prediction.GetSimilarJobCount() > 0 {
+		return task.Prediction.OutputBytes
+	}
+	return task.Spec.StateBytes
+}
