@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,7 @@ func newRunCommand() *cobra.Command {
 	command := addTenantFlag(newClientGroup("run [FILE] [flags] -- COMMAND...", "Run a command on the fleet as if it were local",
 		"  umbra run -- uname -a\n  umbra run --upload names.txt --output sorted.txt -- sort -o sorted.txt /umbra/inputs/names.txt"))
 	command.Long = `Submit one task, print its logs as they arrive, download its outputs to the present directory,
-and exit with its exit status. SIGINT and SIGTERM cancel the task.
+and exit with its exit status. SIGINT, SIGTERM, SIGHUP and a closed pipe cancel the task.
 
 The defaults are 100W for 10m, with a day to spare before the deadline. A task file replaces them, and flags override that.`
 	readTasks := addTaskSourceFlags(command, setRunDefaults)
@@ -53,7 +55,15 @@ The defaults are 100W for 10m, with a day to spare before the deadline. A task f
 			}
 			request.Spec.Inputs = append(request.Spec.Inputs, &umbrav1.Input{Artifact: name, Path: filepath.ToSlash(path)})
 		}
-		task, err := followNewTask(command, cluster, request)
+		// Without a handler, these signals end the process and leave the task running. nohup ignores SIGHUP.
+		signals := []os.Signal{syscall.SIGPIPE}
+		if !signal.Ignored(syscall.SIGHUP) {
+			signals = append(signals, syscall.SIGHUP)
+		}
+		ctx, stop := signal.NotifyContext(command.Context(), signals...)
+		defer stop()
+		command.SetContext(ctx)
+		task, droppedBytes, err := followNewTask(command, cluster, request)
 		if err != nil {
 			// The task of a refused submission belongs to another command.
 			if code := status.Code(err); code != codes.AlreadyExists && code != codes.InvalidArgument {
@@ -64,13 +74,31 @@ The defaults are 100W for 10m, with a day to spare before the deadline. A task f
 		if task.State != umbrav1.TaskState_TASK_STATE_SUCCEEDED {
 			return newRunError(task)
 		}
-		outputs, err := cluster.ListOutputsWithDirectories(command.Context(), cluster.tenant, task.RequestId)
-		if err != nil || len(outputs) == 0 {
+		if err := downloadAsNewFiles(ctx, cluster, task.RequestId); err != nil || droppedBytes == 0 {
 			return err
 		}
-		return cluster.DownloadOutputs(command.Context(), cluster.tenant, task.RequestId, outputs, ".", nil)
+		return fmt.Errorf("task %q succeeded, but %d bytes of its standard output are missing; write large results to an --output file", task.RequestId, droppedBytes)
 	})
 	return command
+}
+
+// downloadAsNewFiles writes a task's outputs to the present directory. A file that already has the right
+// content gets a new modification time too, since Make would otherwise run its recipe again.
+func downloadAsNewFiles(ctx context.Context, cluster *connection, requestID string) error {
+	outputs, err := cluster.ListOutputsWithDirectories(ctx, cluster.tenant, requestID)
+	if err != nil || len(outputs) == 0 {
+		return err
+	}
+	if err := cluster.DownloadOutputs(ctx, cluster.tenant, requestID, outputs, ".", nil); err != nil {
+		return err
+	}
+	now := time.Now()
+	for _, output := range outputs {
+		if err := os.Chtimes(output.Name, now, now); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func setRunDefaults(task *taskfile.Task) {
@@ -99,20 +127,27 @@ func uploadByContent(ctx context.Context, cluster *connection, path string) (nam
 	return name, err
 }
 
-// followNewTask submits request, prints its logs, and returns the finished task.
-func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task) (*umbrav1.Task, error) {
+// followNewTask submits request, prints its logs, and returns the finished task. droppedBytes counts
+// the standard output that the cell discarded before it was read.
+func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task) (task *umbrav1.Task, droppedBytes int64, err error) {
 	tasks, err := submitTasks(command, cluster, []*taskfile.Task{request})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if tasks[0].State == umbrav1.TaskState_TASK_STATE_REJECTED {
-		return tasks[0], nil
+		return tasks[0], 0, nil
 	}
-	printPiece := func(piece *umbrav1.ReadLogsResponse) error { return printLogPiece(command, piece) }
+	printPiece := func(piece *umbrav1.ReadLogsResponse) error {
+		if piece.Stream == umbrav1.LogStream_LOG_STREAM_STDOUT {
+			droppedBytes += piece.DroppedBytes
+		}
+		return printLogPiece(command, piece)
+	}
 	if err := cluster.ReadLogs(command.Context(), cluster.tenant, request.RequestID, true, printPiece); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return cluster.Wait(command.Context(), cluster.tenant, request.RequestID, nil)
+	task, err = cluster.Wait(command.Context(), cluster.tenant, request.RequestID, nil)
+	return task, droppedBytes, err
 }
 
 func cancelAbandonedTask(command *cobra.Command, cluster *connection, requestID string) {

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
@@ -30,20 +33,53 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		}
 		expectCommand(t, "run --power 1MW -- true", exitTaskFailed, "too large")
 	})
-	t.Run("SIGTERM cancels", func(t *testing.T) {
-		command := exec.CommandContext(t.Context(), binary, "run", "--id", "endless", "--", "sh", "-c", "echo started; sleep 3000")
-		stdout := bufio.NewReader(require.Value(command.StdoutPipe()))
-		require.NoError(t, command.Start())
-		require.Value(stdout.ReadString('\n'))
-		expectCommand(t, "run --id endless -- true", exitFailure, "another spec")
-		expectCommand(t, "task get endless", 0, "RUNNING")
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP} {
+		t.Run(unix.SignalName(signal)+" cancels", func(t *testing.T) {
+			id := unix.SignalName(signal)
+			command := exec.CommandContext(t.Context(), "env", "--default-signal", binary, "run", "--id", id, "--", "sh", "-c", "echo started; sleep 3000")
+			stdout := bufio.NewReader(require.Value(command.StdoutPipe()))
+			require.NoError(t, command.Start())
+			require.Value(stdout.ReadString('\n'))
+			expectCommand(t, "run --id "+id+" -- true", exitFailure, "another spec")
+			expectCommand(t, "task get "+id, 0, "RUNNING")
 
-		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+			require.NoError(t, command.Process.Signal(signal))
 
-		if err := command.Wait(); command.ProcessState.ExitCode() != exitInterrupted {
-			t.Errorf("Wait error = %v, expected exit status %d", err, exitInterrupted)
+			if err := command.Wait(); command.ProcessState.ExitCode() != exitInterrupted {
+				t.Errorf("Wait error = %v, expected exit status %d", err, exitInterrupted)
+			}
+			expectCommand(t, "task get "+id, 0, "CANCELLED")
+		})
+	}
+	t.Run("closed pipe cancels", func(t *testing.T) {
+		pipeline := binary + " run --id piped -- sh -c 'while echo line; do sleep 0.1; done' | head -1"
+
+		require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", pipeline).Run())
+
+		expectCommand(t, "task get piped", 0, "CANCELLED")
+	})
+	t.Run("truncated standard output fails", func(t *testing.T) {
+		arguments := []string{"run", "--id", "verbose", "--", "head", "-c", "20000000", "/dev/zero"}
+		executeCommand(t, "", arguments...)
+
+		// The job has finished, so its cells keep only the end of its log.
+		result := executeCommand(t, "", arguments...)
+
+		if result.exitCode != exitFailure || !strings.Contains(result.stderr, "standard output are missing") {
+			t.Errorf("exit code = %d with stderr %q, expected a failure", result.exitCode, result.stderr)
 		}
-		expectCommand(t, "task get endless", 0, "CANCELLED")
+	})
+	t.Run("unchanged output is new", func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		oldTime := time.Now().Add(-time.Hour)
+		require.NoError(t, os.WriteFile("result", nil, 0o600))
+		require.NoError(t, os.Chtimes("result", oldTime, oldTime))
+
+		expectCommand(t, "run --output result -- touch result", 0, "")
+
+		if modTime := require.Value(os.Stat("result")).ModTime(); !modTime.After(oldTime) {
+			t.Errorf("modification time = %v, expected that of the download", modTime)
+		}
 	})
 	t.Run("make", func(t *testing.T) {
 		makefile := require.Value(filepath.Abs("../../examples/make/Makefile"))

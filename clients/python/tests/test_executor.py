@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from datetime import timedelta
 from pathlib import Path
 
 import umbra
@@ -31,6 +32,13 @@ class ExecutorTest(unittest.TestCase):
         self.assertEqual(subprocess.check_output([sys.executable, script], env=environment), b"[0, 1, 4, 9]\n")
         with umbra.Executor(self.client) as executor:
             self.assertIsInstance(executor.submit(int, "text").exception(), ValueError)
+            self.assertIsNone(executor.submit(os.chdir, "/tmp").result())
+        with umbra.Executor(self.client, duration=timedelta(days=2)) as executor:
+            self.assertEqual(executor.submit(abs, -1).result(), 1)
+
+    def test_output_paths_are_refused(self) -> None:
+        with self.assertRaisesRegex(TypeError, "output_paths"):
+            umbra.Executor(self.client, output_paths=["result"])
 
     def test_unmet_requirements_fail_the_future(self) -> None:
         self.assertEqual(self.client.list_platforms()[0]["cellClasses"][0]["labels"]["network"], "false")

@@ -36,7 +36,7 @@ try:
 except Exception as error:
     traceback.print_exc()
     outcome = pickle.dumps((None, error))
-with open("umbra-outcome", "wb") as file:
+with open("/umbra/state/umbra-outcome", "wb") as file:
     file.write(outcome)
 """
 
@@ -50,11 +50,10 @@ class Executor(ThreadPoolExecutor):
 
     def __init__(self, client: Client, max_workers: int = 64, **spec_fields: Any) -> None:
         super().__init__(max_workers)
-        defaults: dict[str, Any] = {
-            "power_watts": 100,
-            "duration": timedelta(minutes=10),
-            "deadline": timedelta(days=1),
-        }
+        if "output_paths" in spec_fields:
+            raise TypeError("an Executor takes no output_paths; return the content from the function")
+        duration = spec_fields.get("duration", timedelta(minutes=10))
+        defaults: dict[str, Any] = {"power_watts": 100, "duration": duration, "deadline": duration + timedelta(days=1)}
         self._client = client
         self._spec = TaskSpec(command=["python3", "-c", JOB_PROGRAM], **(defaults | spec_fields))
         sys.modules.setdefault("__mp_main__", sys.modules["__main__"])
