@@ -41,6 +41,8 @@ type commit struct {
 	bytesSent, priorBytes int64
 	// pausedTime is for how long its capture stopped the job.
 	pausedTime int64
+	// pacedUntil is when a periodic transfer stops holding back the cell's next one.
+	pacedUntil int64
 }
 
 // RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
@@ -75,6 +77,7 @@ func (c *Cell) advanceCommit(j *job) {
 	if pending == nil {
 		return
 	}
+	c.advancePacing(j)
 	if j.operation != nil {
 		c.superviseReplication(j)
 		return

@@ -36,5 +36,8 @@ func (c *Cell) beginCheckpoint(j *job, purpose Purpose) {
 	if purpose == PurposePeriodic {
 		pending.level = c.chooseLevel(j)
 	}
+	if pending.isPeriodicTransfer() && j.task.Spec.StateBytes > 0 {
+		pending.pacedUntil = c.now + max(1, c.computePacingDelay(j))
+	}
 	j.commit = pending
 }

@@ -20,9 +20,12 @@ const (
 	levelLocal
 )
 
-// A cell sends one periodic version at a time of the jobs that take recovery points, and one more for each
-// jobsPerTransfer jobs. The others take local points meanwhile, so no version ages in the link's queue.
-const jobsPerTransfer = 100
+// A cell paces the copies of its jobs that take recovery points. The next copy begins when the last has been committed, or
+// has had the time that its bytes take at the rate that the planner has granted the cell. The latency of captures, syncs
+// and commits thus leaves the link full. The other jobs take local points meanwhile.
+//
+// maxPeriodicTransfers bounds the versions that age in the queue of a congested link.
+const maxPeriodicTransfers = 8
 
 // getPeriod returns the time between two periodic versions of the job, of any level.
 func (j *job) getPeriod() int64 {
@@ -61,7 +64,7 @@ func (c *Cell) beginNextCopy() {
 // findNextCopy returns the job whose version should leave the cell now, or nil, and its level. savingJob, which may
 // be nil, is about to save anyway, so its copy is due half a period early.
 func (c *Cell) findNextCopy(savingJob *job) (next *job, nextLevel level) {
-	if c.IsPlatformEvacuating() || c.countPeriodicTransfers() > len(c.jobs.all)/jobsPerTransfer {
+	if c.IsPlatformEvacuating() || !c.mayBeginCopy() {
 		return nil, levelLocal
 	}
 	maxValue := 0.0
@@ -106,11 +109,30 @@ func (j *job) computeCopyValue(workDone, leadTime int64, saved *ledgerpb.Checkpo
 	if interval == 0 || interval >= 2*j.task.Spec.Duration || unsavedTime < max(interval, ledger.MinCheckpointPeriod) || isNearEnd {
 		return 0
 	}
-	byteCount := ledger.GetCheckpointBytes(j.task.Spec)
-	if saved != nil {
-		byteCount = estimateDirtyBytes(j, interval*power)
+	return float64(unsavedTime) / float64(1+j.estimateCopyBytes(saved, interval))
+}
+
+// estimateCopyBytes returns the size of a copy, made once in interval, to a holder of saved, which may be nil.
+func (j *job) estimateCopyBytes(saved *ledgerpb.Checkpoint, interval int64) int64 {
+	if saved == nil {
+		return ledger.GetCheckpointBytes(j.task.Spec)
 	}
-	return float64(unsavedTime) / float64(1+byteCount)
+	return estimateDirtyBytes(j, interval*j.task.Spec.Power)
+}
+
+// computePacingDelay returns the time that the job's next copy takes at the sum of the planned rates of the cell's jobs.
+func (c *Cell) computePacingDelay(j *job) int64 {
+	var bytesPerSecond int64
+	for _, other := range c.jobs.all {
+		if other.phase != phaseRunning {
+			continue
+		}
+		if interval := ledger.GetReplicationInterval(other.task); interval > 0 && interval < 2*other.task.Spec.Duration {
+			spec := other.task.Spec
+			bytesPerSecond += other.estimateCopyBytes(nil, interval)*1000/spec.Duration + estimateDirtyBytes(other, interval*spec.Power)*1000/interval
+		}
+	}
+	return j.estimateCopyBytes(ledger.FindOffCellCheckpoint(j.task), ledger.GetReplicationInterval(j.task)) * 1000 / max(1, bytesPerSecond)
 }
 
 // hasUncommittedRequest reports whether the instance has resumed from a point with outputs that its program asked to commit.
@@ -118,13 +140,24 @@ func (j *job) hasUncommittedRequest() bool {
 	return j.task.Spec.Exec != nil && ledger.GetResumePoint(j.origin).GetOutputCount() > j.task.Checkpoint.GetOutputCount()
 }
 
-func (c *Cell) countPeriodicTransfers() (count int) {
+// mayBeginCopy reports whether the cell's pacing admits another periodic transfer.
+func (c *Cell) mayBeginCopy() bool {
+	transferCount := 0
 	for _, j := range c.jobs.all {
 		if j.commit.isPeriodicTransfer() {
-			count++
+			if transferCount++; c.now < j.commit.pacedUntil {
+				return false
+			}
 		}
 	}
-	return count
+	return transferCount < maxPeriodicTransfers
+}
+
+// advancePacing lets the next copy begin once the job's commit has had its share of the link.
+func (c *Cell) advancePacing(j *job) {
+	if pending := j.commit; pending.pacedUntil != 0 && c.isDue(j, pending.pacedUntil) {
+		pending.pacedUntil, c.isCopyQueueStale = 0, true
+	}
 }
 
 // isPeriodicTransfer reports whether pending, which may be nil, is a periodic version that leaves the cell.

@@ -116,6 +116,32 @@ func TestInstanceReportsThatItLacksItsResumePoint(t *testing.T) {
 	}
 }
 
+func TestSlowCommitsDoNotHoldBackFurtherCopies(t *testing.T) {
+	const jobCount, expectedTransferCount = 12, 8
+	h := newHarness(t)
+	for id := uint64(1); id <= jobCount; id++ {
+		task, object := newTask(id, 10*watt, 10*hour), newObject(id, nil)
+		task.Spec.StateBytes, task.Spec.DirtyMillionths, task.CheckpointInterval = 20e6, 1e6, 20*hour
+		task.Recovery = &pb.Recovery{LocalInterval: 5 * hour, PartnerInterval: 120 * second}
+		if id == 1 {
+			task.Recovery.LocalInterval = 240 * second
+		}
+		object.Replicas[1].IsPartner = true
+		h.put(task, object)
+		h.complete(core.OperationStart, core.Result{})
+	}
+	h.waitForCapture()
+
+	// The plan has one copy in 10 s, and no capture ends.
+	for period := 1; period <= jobCount; period++ {
+		captures := slices.DeleteFunc(slices.Clone(h.operations), func(operation *core.Operation) bool { return operation.Kind != core.OperationCapture })
+		if expected := min(period, expectedTransferCount); len(captures) != expected {
+			t.Fatalf("%d captures in period %d, expected %d", len(captures), period, expected)
+		}
+		h.elapse(10 * second)
+	}
+}
+
 func TestCopyWithMostWorkPerByteBeginsAsSoonAsTransferEnds(t *testing.T) {
 	h := newHarness(t)
 	tasks := map[uint64]*pb.Task{}
