@@ -87,7 +87,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		return err
 	}
 	if needsPrecapture(operation) {
-		release, err := c.store.Precapture(ctx, checkpoint.ObjectID(w.taskID), w.state, computeMaxCaptureBytes(task.Spec))
+		release, err := c.store.Precapture(ctx, checkpoint.ObjectID(w.taskID), w.state, computeMaxCaptureBytes(task.Spec), operation.IsPoint)
 		defer release()
 		if err != nil && ctx.Err() == nil { // The capture meets the same error, unless the job's writes caused it.
 			c.agent.Logger.Warn("precapture", "cell", c.name, "id", w.taskID, "error", err)
@@ -111,7 +111,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	plan.addedOutputs, result.OutputsAheadCount = slices.Concat(plan.addedOutputs, partialOutputs), uint64(len(partialOutputs))
 	request := checkpoint.CaptureRequest{
 		Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), State: plan.state, RepeatStateOf: plan.repeatedState,
-		Result: w.result, MaxBytes: computeMaxCaptureBytes(task.Spec), OnRead: resume,
+		Result: w.result, MaxBytes: computeMaxCaptureBytes(task.Spec), OnRead: resume, IsRecoveryPoint: operation.IsPoint,
 	}
 	if ledger.HasProcessLayout(task.Spec) {
 		request.StableDirectory = driver.ImageDirectoryName

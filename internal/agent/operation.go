@@ -149,7 +149,11 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
 	priority := peer.ComputePriority(operation.Purpose, operation.Task.Move.GetAttempt())
-	receipts, err := c.transport.Replicate(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority)
+	replicate := c.transport.Replicate
+	if operation.IsPoint {
+		replicate = c.transport.ReplicatePoint
+	}
+	receipts, err := replicate(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority)
 	var result core.Result
 	for _, receipt := range receipts {
 		if receipt.Err != nil {

@@ -31,6 +31,8 @@ type CaptureRequest struct {
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
 	Metadata               []byte
+	// IsRecoveryPoint limits the verification of a large version to the chunks that it adds.
+	IsRecoveryPoint bool
 	// Priority orders the reads of concurrent captures.
 	Priority Priority
 	// MaxBytes, if positive, bounds the data of both trees together.
@@ -97,6 +99,7 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		trees, totalBytes = append(trees, tree), totalBytes+tree.dataBytes
 	}
 	w := o.newWriter(totalBytes)
+	w.isRecoveryPoint = request.IsRecoveryPoint
 	defer w.close()
 	return w.writeVersion(ctx, request, trees, manifests)
 }
@@ -211,7 +214,7 @@ const (
 // Precapture stores the chunks of a large state directory while the job still writes to it, so
 // that a Capture under a pause finds its pages cached and few chunks to write. It creates no version.
 // The chunks stay at least until release is called, which the caller must do even after an error.
-func (s *Store) Precapture(ctx context.Context, id ObjectID, state *Source, maxBytes int64) (release func(), err error) {
+func (s *Store) Precapture(ctx context.Context, id ObjectID, state *Source, maxBytes int64, isRecoveryPoint bool) (release func(), err error) {
 	o := s.acquireObject(id)
 	release = func() { _ = o.close() }
 	if err := o.loadIndex(); err != nil {
@@ -219,7 +222,7 @@ func (s *Store) Precapture(ctx context.Context, id ObjectID, state *Source, maxB
 	}
 	var previousBytes int64
 	for pass := range maxPrecapturePasses {
-		addedBytes, err := o.storeChunks(ctx, state, maxBytes)
+		addedBytes, err := o.storeChunks(ctx, state, maxBytes, isRecoveryPoint)
 		if err != nil {
 			return release, fmt.Errorf("precapture object %d: %w", id, err)
 		}
@@ -232,7 +235,7 @@ func (s *Store) Precapture(ctx context.Context, id ObjectID, state *Source, maxB
 }
 
 // storeChunks makes one pass over state, unless that is small, and returns the bytes that were new.
-func (o *object) storeChunks(ctx context.Context, state *Source, maxBytes int64) (addedBytes int64, err error) {
+func (o *object) storeChunks(ctx context.Context, state *Source, maxBytes int64, isRecoveryPoint bool) (addedBytes int64, err error) {
 	root, err := filetree.Open(state.directory)
 	if err != nil {
 		return 0, err
@@ -243,6 +246,7 @@ func (o *object) storeChunks(ctx context.Context, state *Source, maxBytes int64)
 		return 0, err
 	}
 	w := o.newWriter(tree.dataBytes)
+	w.isRecoveryPoint = isRecoveryPoint
 	defer w.close()
 	tree.writer, tree.quota = w, &byteQuota{limit: maxBytes}
 	tree.priority = math.MaxInt64

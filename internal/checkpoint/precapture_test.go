@@ -9,7 +9,7 @@ import (
 
 func TestCaptureAfterPrecaptureWritesOnlyChangedChunks(t *testing.T) {
 	store, source := NewStore(t.TempDir()), createSource(t, maxAlwaysCheckedBytes+1<<20)
-	release, err := store.Precapture(t.Context(), testObject, source, 0)
+	release, err := store.Precapture(t.Context(), testObject, source, 0, false)
 	require.NoError(t, err)
 	// A release in between must not sweep the chunks, although no version has them.
 	require.NoError(t, store.ReleaseAllButLogs(testObject))
@@ -25,7 +25,7 @@ func TestCaptureAfterPrecaptureWritesOnlyChangedChunks(t *testing.T) {
 
 func TestPrecaptureSkipsSmallState(t *testing.T) {
 	store := NewStore(t.TempDir())
-	release, err := store.Precapture(t.Context(), testObject, createSource(t, 1<<20), 0)
+	release, err := store.Precapture(t.Context(), testObject, createSource(t, 1<<20), 0, false)
 	defer release()
 	if storedBytes := sumPackBytes(t, store); err != nil || storedBytes != 0 {
 		t.Errorf("stored %d bytes with the error %v, expected none", storedBytes, err)

@@ -55,6 +55,7 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 	defer o.close()
 	w := o.newWriter(offered.State.Bytes + offered.Result.Bytes)
 	defer w.close()
+	w.isRecoveryPoint = r.isRecoveryPoint
 	missing, err := w.findMissingChunks(main.ctx, listChunks(offered))
 	if err != nil {
 		return Snapshot{}, nil, err

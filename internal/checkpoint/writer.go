@@ -36,7 +36,9 @@ type writer struct {
 	isLarge bool
 	// checked is nil unless isLarge is set.
 	checked *checkedChunks
-	seals   errgroup.Group
+	// isRecoveryPoint leaves the stored chunks of a large version to the scrub.
+	isRecoveryPoint bool
+	seals           errgroup.Group
 	// openPacks holds the unsealed packs that no call is writing to. A nil element
 	// stands for one that has not been created.
 	openPacks chan *pack
@@ -70,7 +72,7 @@ func (w *writer) hasChunk(c chunk, scratch *buffer) bool {
 		return true
 	}
 	stored, exists := w.object.findChunk(c.digest)
-	if !exists || w.checked.contains(c.digest) {
+	if !exists || w.isLarge && w.isRecoveryPoint || w.checked.contains(c.digest) {
 		return exists && stored.size == c.size
 	}
 	if _, err := w.object.readChunk(c, scratch); err != nil {

@@ -196,7 +196,7 @@ func (j *job) describeCapture() *Operation {
 	pending := j.commit
 	operation := &Operation{
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
-		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
+		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", IsPoint: pending.level != levelAcknowledged,
 	}
 	if operation.Original = pending.original; pending.purpose == PurposeResult && pending.original == nil {
 		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, AttemptNumber: j.origin.FailedAttempts + 1}
@@ -265,7 +265,7 @@ func (c *Cell) startReplication(j *job) {
 	pending.replicationStartedAt = c.now
 	j.wakeBy(pending.probeAt)
 	c.limitHandoff(j)
-	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain})
+	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain, IsPoint: pending.level != levelAcknowledged})
 }
 
 // getProbeInterval is short if a job or a result waits for the commit.

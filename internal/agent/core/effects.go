@@ -128,7 +128,7 @@ type Operation struct {
 	IsCounted bool
 	// IsFinal tells a check or a fetch that no job will resume from Content.
 	IsFinal bool
-	// IsPoint tells a check or a fetch that Content is a recovery point. The fetch deletes nothing.
+	// IsPoint tells that Content is a recovery point. A fetch then deletes nothing, and a capture or a replication verifies only new chunks.
 	IsPoint bool
 	// Retained, if set, is an older version that a check does not delete.
 	Retained *ledgerpb.Content
