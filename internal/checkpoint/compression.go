@@ -28,16 +28,20 @@ const (
 
 // The pools hold coders without goroutines, so the garbage collector frees those of an idle agent.
 var (
-	zstdEncoders = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), // The options are valid.
-			zstd.WithWindowSize(maxFrameBytes), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
-		return encoder
-	}}
+	zstdEncoders = sync.Pool{New: func() any { return newZstdEncoder() }}
 	zstdDecoders = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxFrameBytes)) // The options are valid.
 		return decoder
 	}}
 )
+
+func newZstdEncoder(options ...zstd.EOption) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, append([]zstd.EOption{ // The options are valid.
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(maxFrameBytes), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false),
+	}, options...)...)
+	return encoder
+}
 
 // compressor chooses and applies the encoding of one stream's data frames.
 type compressor struct {
@@ -45,6 +49,9 @@ type compressor struct {
 	// The last frame was encoded at encodedAt.
 	encodedAt time.Time
 	period    compressionPeriod
+	// hasSpareTime is set if the last period left filterTimePerByte. skippedTrialCount frames follow a futile trial of the filters.
+	hasSpareTime      bool
+	skippedTrialCount int
 }
 
 // compressionPeriod sums the frames since the last choice of the encoding.
@@ -63,6 +70,7 @@ func (c *compressor) recordRequest(now time.Time) {
 	c.period.sendTime += now.Sub(c.encodedAt)
 	if c.period.frameCount == framesPerDecision {
 		c.encoding = c.period.chooseEncoding(c.encoding)
+		c.hasSpareTime = c.period.hasSpareTime()
 		c.period = compressionPeriod{}
 	}
 }
@@ -82,6 +90,12 @@ func (p compressionPeriod) chooseEncoding(present frameType) frameType {
 	return frameS2Data
 }
 
+// hasSpareTime reports whether the link was the limit, and would remain so with filters.
+func (p compressionPeriod) hasSpareTime() bool {
+	waitTime := p.sendTime - time.Duration(p.sentBytes)*writeTimePerByte
+	return waitTime >= p.encodeTime/minWaitDivisor && waitTime+p.encodeTime > time.Duration(p.rawBytes)*filterTimePerByte
+}
+
 // recordFrame records that rawBytes were encoded as sentBytes between startedAt and now.
 func (c *compressor) recordFrame(startedAt, now time.Time, rawBytes, sentBytes int) {
 	c.encodedAt = now
@@ -92,13 +106,16 @@ func (c *compressor) recordFrame(startedAt, now time.Time, rawBytes, sentBytes i
 }
 
 // encodeFrame returns frame, a prepared frame of chunks, or a smaller one that aliases scratch.
-func (c *compressor) encodeFrame(frame []byte, scratch *buffer) (frameType, []byte) {
+func (c *compressor) encodeFrame(frame []byte, delta *deltaBatch, scratch *buffer) (frameType, []byte) {
 	startedAt := time.Now()
 	kind, encoded := frameData, frame
-	if c.encoding != frameData && len(frame) >= minCompressedBytes {
-		compressed := compressPayload(c.encoding, frame[frameHeaderSize:], scratch)
-		if len(compressed) <= len(frame)-len(frame)/minSavingDivisor {
-			kind, encoded = c.encoding, compressed
+	if len(frame) >= minCompressedBytes {
+		encoding, compressed := frameFilteredData, c.filterFrame(frame[frameHeaderSize:], delta, scratch)
+		if compressed == nil && c.encoding != frameData {
+			encoding, compressed = c.encoding, compressPayload(c.encoding, frame[frameHeaderSize:], scratch)
+		}
+		if compressed != nil && len(compressed) <= len(frame)-len(frame)/minSavingDivisor {
+			kind, encoded = encoding, compressed
 		}
 	}
 	c.recordFrame(startedAt, time.Now(), len(frame), len(encoded))

@@ -39,6 +39,7 @@ type receiver struct {
 	bytesReceived atomic.Int64
 	offer         *pb.Offer
 	inlineChunks  map[chunk][]byte
+	bases         *deltaBases
 }
 
 // receiveVersion receives the version offered on main while forwarding it along
@@ -75,7 +76,8 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 		forwarding.Go(func() { receipts, _ = forwarder.pushChain(forwardCtx, chain) }) // receipts hold the error
 	}
 	missing, err = r.storeInlineChunks(missing, w.addChunks)
-	if err == nil {
+	if err == nil && len(missing) > 0 {
+		r.bases = o.findDeltaBases(offered)
 		err = r.receiveChunks(main, missing, w)
 	}
 	if err == nil {
@@ -240,15 +242,12 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 		if len(batch) == 0 {
 			return nil
 		}
+		kind, request := r.bases.encodeRequest(batch)
 		if err := r.reserveBytes(ctx, sumChunkSizes(batch)); err != nil {
 			return err
 		}
 		awaitedBytes.Add(sumChunkSizes(batch))
-		digests := make([]byte, 0, len(batch)*digestSize)
-		for _, c := range batch {
-			digests = append(digests, c.digest[:]...)
-		}
-		if err := s.writeFrame(frameRequest, digests); err != nil {
+		if err := s.writeFrame(kind, request); err != nil {
 			return err
 		}
 		select {
@@ -266,10 +265,10 @@ func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, stor
 	kind, payload, err := s.readFrameInto(ctx, received)
 	if err != nil {
 		return err
-	} else if kind != frameData && kind != frameS2Data && kind != frameZstdData {
+	} else if kind != frameData && kind != frameS2Data && kind != frameZstdData && kind != frameFilteredData {
 		return s.explainUnexpectedFrame(kind, payload)
 	}
-	data, err := decodePayload(kind, payload, int(sumChunkSizes(batch)), scratch)
+	data, err := decodeChunks(kind, payload, batch, r.bases, scratch)
 	if err != nil {
 		return s.newProtocolError("invalid chunks (%v)", err)
 	}

@@ -156,7 +156,7 @@ func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 // reading while it waits for the limiter, so that it notices
 // a failed receiver at once. addStream may be nil.
 func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.Receipt, error) {
-	requests := make(chan []byte, requestWindow)
+	requests := make(chan chunkRequest, requestWindow)
 	ctx, stopAnswering := context.WithCancel(c.ctx)
 	var answering sync.WaitGroup
 	answering.Go(func() {
@@ -180,7 +180,7 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 	return receipts, err
 }
 
-func readRequests(c *stream, requests chan<- []byte, addStream func(token string)) ([]*pb.Receipt, error) {
+func readRequests(c *stream, requests chan<- chunkRequest, addStream func(token string)) ([]*pb.Receipt, error) {
 	for addedCount := 0; ; {
 		kind, payload, err := c.readFrame(c.ctx)
 		switch {
@@ -189,7 +189,10 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 		case kind == frameOutcome:
 			return c.decodeOutcome(payload)
 		case kind == frameRequest && len(payload)%digestSize == 0 && len(requests) < cap(requests):
-			requests <- slices.Clone(payload)
+			requests <- chunkRequest{digests: slices.Clone(payload)}
+		case kind == frameDeltaRequest && len(payload)%(2*digestSize) == 0 && len(requests) < cap(requests):
+			payload = slices.Clone(payload)
+			requests <- chunkRequest{payload[:len(payload)/2], payload[len(payload)/2:]}
 		case kind == frameAddStream && addStream != nil && addedCount < extraStreamCount:
 			addedCount++
 			addStream(string(payload))
@@ -201,31 +204,35 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 
 // answerRequests returns an error only if it cannot assemble an answer. The
 // stream's reader reports the failures of the connection.
-func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan []byte) error {
+func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan chunkRequest) error {
 	scratch, compressed := acquireBuffer(), acquireBuffer()
 	defer scratch.release()
 	defer compressed.release()
 	compression := newCompressor(time.Now())
+	var delta deltaBatch
 	for {
-		var digests []byte
+		var request chunkRequest
 		select {
-		case digests = <-requests:
+		case request = <-requests:
 		case <-ctx.Done():
 			return nil
 		}
 		compression.recordRequest(time.Now())
 		frame := scratch.resize(frameHeaderSize)
-		for digest := range slices.Chunk(digests, digestSize) {
+		delta.reset(len(request.digests) / digestSize)
+		for index := range len(request.digests) / digestSize {
 			var err error
-			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
+			start := len(frame)
+			if frame, err = s.appendChunk(ctx, frame, Digest(request.digests[index*digestSize:])); err != nil {
 				return err
 			}
 			if len(frame) > frameHeaderSize+maxFrameBytes {
 				return c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
 			}
+			delta.addChunk(s.object, request, index, frame[start:])
 		}
 		scratch.data = frame
-		kind, frame := compression.encodeFrame(frame, compressed)
+		kind, frame := compression.encodeFrame(frame, &delta, compressed)
 		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(kind, frame) != nil {
 			return nil
 		}

@@ -19,20 +19,22 @@ import (
 type frameType byte
 
 const (
-	frameHello     frameType = iota + 1 // dialer: a Hello
-	frameOffer                          // sender: an Offer
-	frameRequest                        // receiver: concatenated digests
-	frameData                           // sender: the chunks of the oldest unanswered request
-	frameAddStream                      // receiver of a push: a join token
-	frameOutcome                        // either side: an Outcome
-	frameQuery                          // reader: a Query
-	frameUpload                         // uploader: an Upload
-	frameReply                          // cell: a Reply
-	frameHeartbeat                      // either side: empty
-	_                                   // unused
-	frameS2Data                         // sender: frameData as an S2 block
-	frameZstdData                       // sender: frameData as a Zstandard frame
-	frameChecksum                       // holder: the CRC-32 of the next frameData, in the answer to a Query
+	frameHello        frameType = iota + 1 // dialer: a Hello
+	frameOffer                             // sender: an Offer
+	frameRequest                           // receiver: concatenated digests
+	frameData                              // sender: the chunks of the oldest unanswered request
+	frameAddStream                         // receiver of a push: a join token
+	frameOutcome                           // either side: an Outcome
+	frameQuery                             // reader: a Query
+	frameUpload                            // uploader: an Upload
+	frameReply                             // cell: a Reply
+	frameHeartbeat                         // either side: empty
+	_                                      // unused
+	frameS2Data                            // sender: frameData as an S2 block
+	frameZstdData                          // sender: frameData as a Zstandard frame
+	frameChecksum                          // holder: the CRC-32 of the next frameData, in the answer to a Query
+	frameDeltaRequest                      // receiver: frameRequest, then the digest of a base for each chunk
+	frameFilteredData                      // sender: frameData as deltas or byte planes
 )
 
 const (
