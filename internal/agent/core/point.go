@@ -124,7 +124,7 @@ func (j *job) estimateCopyBytes(saved *ledgerpb.Checkpoint, interval int64) int6
 func (c *Cell) computePacingDelay(j *job) int64 {
 	var bytesPerSecond int64
 	for _, other := range c.jobs.all {
-		if other.phase != phaseRunning {
+		if other.phase != phaseRunning || other.task == nil {
 			continue
 		}
 		if interval := ledger.GetReplicationInterval(other.task); interval > 0 && interval < 2*other.task.Spec.Duration {
