@@ -605,9 +605,11 @@ type Hello struct {
 	// For a check: the manifest of a process image.
 	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`
 	// For a measurement: the artifact is unpacked as a container image, and not as a directory.
-	IsImage       bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsImage bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
+	// For a push: the receipts are for a recovery point, and need cover only the chunks that it adds.
+	IsRecoveryPoint bool `protobuf:"varint,480,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -713,6 +715,13 @@ func (x *Hello) GetImageRequirements() []byte {
 func (x *Hello) GetIsImage() bool {
 	if x != nil {
 		return x.IsImage
+	}
+	return false
+}
+
+func (x *Hello) GetIsRecoveryPoint() bool {
+	if x != nil {
+		return x.IsRecoveryPoint
 	}
 	return false
 }
@@ -1338,7 +1347,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\x90\x03\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xbd\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1353,7 +1362,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"capability\x18\x14 \x01(\fR\n" +
 	"capability\x12-\n" +
 	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x12\x19\n" +
-	"\bis_image\x18\x1f \x01(\bR\aisImageJ\x04\b\t\x10\n" +
+	"\bis_image\x18\x1f \x01(\bR\aisImage\x12+\n" +
+	"\x11is_recovery_point\x18\xe0\x03 \x01(\bR\x0fisRecoveryPointJ\x04\b\t\x10\n" +
 	"\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
