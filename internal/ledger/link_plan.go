@@ -56,6 +56,9 @@ func (s *State) indexLinkPlan(setting Replacement[ledgerpb.Setting]) {
 // LinkPlan returns the platform's plan, or nil.
 func (s *State) LinkPlan(platform string) *ledgerpb.LinkPlan { return s.linkPlans[platform] }
 
+// GetLinkPlan returns the plan of the cell's platform, or nil.
+func (c *Cell) GetLinkPlan() *ledgerpb.LinkPlan { return c.state.linkPlans[c.Record.Platform] }
+
 // HasLinkPlans reports whether any platform has a plan.
 func (s *State) HasLinkPlans() bool { return len(s.linkPlans) > 0 }
 

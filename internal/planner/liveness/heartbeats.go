@@ -35,7 +35,7 @@ func (m *Monitor) getHeartbeatAge(now int64, cell *ledger.Cell) int64 {
 
 func (m *Monitor) isResponsive(now int64, cell *ledger.Cell) bool {
 	lastHeartbeatAt, hasHeartbeat := m.heartbeats[cell.Record.Name]
-	return hasHeartbeat && now-lastHeartbeatAt < m.getUnreachableTimeout(cell)
+	return hasHeartbeat && now-lastHeartbeatAt < m.getUnreachableTimeout(cell) && !m.isOutOfContact(now, cell)
 }
 
 // scanLiveness finds which platforms are silent, and queues the cells whose heartbeats or silence may have consequences.
@@ -43,6 +43,7 @@ func (m *Monitor) scanLiveness(now int64) {
 	if now-m.lastScan > unreachableTimeout/2 {
 		// The leader itself was stalled, so the silence says nothing about the cells.
 		m.leaderSince = now
+		clear(m.silences)
 	}
 	// reconnectingCount is the part of unreachableCount that is on reachable platforms.
 	var unreachablePlatformCount, disconnectedCount, unreachableCount, reconnectingCount int
@@ -65,9 +66,16 @@ func (m *Monitor) scanLiveness(now int64) {
 		link.isReachable = slices.ContainsFunc(platform.Cells, func(cell *ledger.Cell) bool { return m.isResponsive(now, cell) })
 		if link.isReachable {
 			reconnectingCount += unreachableCount - earlierCount
+			delete(m.silences, platform.Name)
+			m.storeAllowance(now, platform)
 		} else {
 			link.reachableSince = now
-			unreachablePlatformCount++
+			silence := m.silences[platform.Name]
+			silence.extend(now-max(m.lastScan, m.leaderSince), !m.state.IsInPlannedContact(platform.Name, now))
+			m.silences[platform.Name] = silence
+			if !silence.isPlanned() {
+				unreachablePlatformCount++
+			}
 		}
 		m.links[platform.Name] = link
 	}
@@ -83,7 +91,7 @@ func (m *Monitor) findReachability(now int64, cell *ledger.Cell) ledgerpb.Livene
 	switch {
 	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && m.isResponsive(now, cell) && !m.cellLinks[cell.Name].awaitsSchedule:
 		return ledgerpb.Liveness_LIVENESS_CONNECTED
-	case isConnected && m.getAcknowledgementAge(now, cell) >= m.getUnreachableTimeout(cell):
+	case isConnected && (m.getAcknowledgementAge(now, cell) >= m.getUnreachableTimeout(cell) || m.isOutOfContact(now, cell)):
 		return ledgerpb.Liveness_LIVENESS_UNREACHABLE
 	}
 	return cell.Record.Liveness

@@ -29,6 +29,7 @@ type Monitor struct {
 	// The remaining fields are local to one term of leadership.
 	heartbeats            map[string]int64
 	cellLinks             map[string]cellLink
+	silences              map[string]platformSilence
 	leaderSince, lastScan int64
 	// laggedAt is the time of the last RecordLeaderLag, or 0.
 	laggedAt     int64
@@ -50,7 +51,7 @@ type groundLink struct {
 // NewMonitor returns a monitor that has observed no record.
 func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecycle.Placer, replicas *replication.Manager) *Monitor {
 	return &Monitor{
-		state: state, committer: committer, placer: placer, replicas: replicas,
+		state: state, committer: committer, placer: placer, replicas: replicas, silences: map[string]platformSilence{},
 		health: cellHealth{series: map[seriesKey]failureSeries{}}, duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
 		links: map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
 	}
@@ -78,6 +79,8 @@ func (m *Monitor) Observe(change *ledger.Change) {
 func (m *Monitor) BecomeLeader(now int64) {
 	clear(m.heartbeats)
 	clear(m.cellLinks)
+	m.loadAllowances()
+	clear(m.silences)
 	clear(m.health.series)
 	clear(m.duplicates.refusals)
 	clear(m.recoveries)

@@ -35,20 +35,22 @@ func compareRecoveries(a, b recovery) int {
 
 // recoverUnreachableCell treats the loss of heartbeats from the cell's whole platform as a link outage,
 // during which jobs keep running. Before the timeout it fences only the jobs that
-// can still finish elsewhere from their checkpoint, but soon cannot.
+// can still finish elsewhere from their checkpoint, but soon cannot, and only on a platform without planned gaps.
 func (m *Monitor) recoverUnreachableCell(now int64, cell *ledger.Cell) {
 	factor := int64(1)
 	if m.isMajorityUnreachable {
 		factor = sharedOutageFactor
 	}
-	switch heartbeatAge := m.getHeartbeatAge(now, cell); {
-	case heartbeatAge >= factor*cmp.Or(m.state.Policy().PlatformTimeout, DefaultPlatformTimeout), cell.Record.AreCopiesExpired && ledger.IsLeavingService(cell.Record):
+	switch platform, silentTime := cell.Record.Platform, m.getUnplannedSilence(now, cell); {
+	case silentTime >= factor*cmp.Or(m.state.Policy().PlatformTimeout, DefaultPlatformTimeout),
+		silentTime >= m.getCellTimeout() && m.silences[platform].missedCount >= factor*maxMissedContacts,
+		cell.Record.AreCopiesExpired && ledger.IsLeavingService(cell.Record):
 		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
-	case heartbeatAge >= factor*CopyTimeout && !cell.Record.AreCopiesExpired:
+	case silentTime >= factor*CopyTimeout && !cell.Record.AreCopiesExpired:
 		record := lifecycle.CopyCell(cell.Record)
 		record.AreCopiesExpired = true
 		m.committer.CommitCell(now, record)
-	case heartbeatAge >= m.getCellTimeout() && !m.isMajorityUnreachable:
+	case silentTime >= m.getCellTimeout() && !m.isMajorityUnreachable && m.expectsContinuousContact(now, platform):
 		m.recoverDueTasks(now, cell)
 	}
 }

@@ -27,8 +27,10 @@ func (h *crosslinkHealth) recordFailure(now int64, peer *Platform) {
 	h.lastPeer, h.failedAt = peer, now
 }
 
-// IsIsolated reports whether the platform's crosslink is thought to be down.
-func (d *Platform) IsIsolated(now int64) bool { return now < d.crosslink.isolatedUntil }
+// IsIsolated reports whether the platform's crosslink is down, by its failed copies or by its plan.
+func (d *Platform) IsIsolated(now int64) bool {
+	return now < d.crosslink.isolatedUntil || ledger.FindLinkRate(d.Cells[0].GetLinkPlan().GetCrosslink(), now) == 0
+}
 
 // recordLinkFailure counts a failed copy between the named cells against the crosslinks that it needs, unless one is known to be down.
 func (m *Manager) recordLinkFailure(now int64, senderCell, receiverCell string) {
@@ -60,6 +62,10 @@ func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *led
 	platform := m.platforms.find(cell.Record.Platform)
 	if !platform.IsIsolated(now) || ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
 		return false
+	}
+	fetchesData := len(task.Spec.Inputs) > 0 || ledger.HasData(ledger.GetResumePoint(task).GetContent())
+	if contact := ledger.FindNextContact(cell.GetLinkPlan().GetCrosslink(), now); !fetchesData && now < contact && contact < task.Spec.Deadline {
+		return false // Its result waits for the planned contact.
 	}
 	holdsPoint := len(ledger.GetPoints(task)) > 0 &&
 		slices.ContainsFunc(ledger.GetResumePoint(task).Holders, func(name string) bool { return m.FindPlatformOf(name) == platform })
