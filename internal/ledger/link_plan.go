@@ -15,12 +15,15 @@ import (
 // LinkPlanKeyPrefix precedes a platform's name in the setting that holds its encoded ledgerpb.LinkPlan.
 const LinkPlanKeyPrefix = "link-plans/"
 
+// GetLinkPlanKey returns the key of that setting. Its final slash keeps a read by prefix from returning other plans.
+func GetLinkPlanKey(platform string) string { return LinkPlanKeyPrefix + platform + "/" }
+
 // UnplannedRate is the rate of a link that is up, and that no step of a plan limits.
 const UnplannedRate = math.MaxInt64
 
 // NewLinkPlanSetting returns the setting that replaces the plan of plan.Platform. A plan without steps deletes it.
 func NewLinkPlanSetting(plan *ledgerpb.LinkPlan) *ledgerpb.Setting {
-	setting := &ledgerpb.Setting{Key: LinkPlanKeyPrefix + plan.Platform}
+	setting := &ledgerpb.Setting{Key: GetLinkPlanKey(plan.Platform)}
 	if len(plan.GroundLink)+len(plan.Crosslink) > 0 {
 		setting.Value, _ = proto.Marshal(plan) // The name is valid UTF-8.
 	}
@@ -38,7 +41,7 @@ func DecodeLinkPlan(setting *ledgerpb.Setting) *ledgerpb.LinkPlan {
 
 // FindPlannedPlatform returns the platform whose plan the setting replaces, if it is a plan.
 func FindPlannedPlatform(setting Replacement[ledgerpb.Setting]) (platform string, isPlan bool) {
-	return strings.CutPrefix(cmp.Or(setting.New, setting.Old).GetKey(), LinkPlanKeyPrefix)
+	return strings.CutPrefix(strings.TrimSuffix(cmp.Or(setting.New, setting.Old).GetKey(), "/"), LinkPlanKeyPrefix)
 }
 
 func (s *State) indexLinkPlan(setting Replacement[ledgerpb.Setting]) {

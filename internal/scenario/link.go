@@ -30,6 +30,8 @@ type LinkConditions struct {
 	// Each period of GapPeriodSeconds ends with GapSeconds without contact.
 	GapSeconds       float64 `json:"gap_seconds,omitempty"`
 	GapPeriodSeconds float64 `json:"gap_period_seconds,omitempty"`
+	// IsPlanned makes a run publish the rate and the gaps as link plans.
+	IsPlanned bool `json:"planned,omitempty"`
 }
 
 // validate accepts a nil receiver. Errors name each field with prefix.

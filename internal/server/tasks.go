@@ -95,6 +95,13 @@ func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainT
 		return nil, err
 	}
 	response.Outlook = convertUncommittedDecision(prospective.Task)
+	if platform := prospective.Task.GetDecision().GetSilentPlatform(); platform != "" {
+		plan, err := readLinkPlan(ctx, s.shards, shard, platform)
+		if err != nil {
+			return nil, err
+		}
+		response.Outlook.Reason.Message += convert.DescribeContact(plan, prospective.Task, committed.Time)
+	}
 	return response, nil
 }
 

@@ -1389,7 +1389,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x0e\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18umbra/v1/link_plan.proto\"\xb8\x0e\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -1496,7 +1496,7 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x16CELL_STATE_UNREACHABLE\x10\x04\x12\x13\n" +
 	"\x0fCELL_STATE_LOST\x10\x05\x12\x1a\n" +
 	"\x16CELL_STATE_QUARANTINED\x10\x06\x12\x17\n" +
-	"\x13CELL_STATE_CORDONED\x10\a2\xfa\x04\n" +
+	"\x13CELL_STATE_CORDONED\x10\a2\x98\x06\n" +
 	"\fFleetService\x12>\n" +
 	"\aGetCell\x12\x18.umbra.v1.GetCellRequest\x1a\x19.umbra.v1.GetCellResponse\x12D\n" +
 	"\tListCells\x12\x1a.umbra.v1.ListCellsRequest\x1a\x1b.umbra.v1.ListCellsResponse\x12D\n" +
@@ -1507,7 +1507,9 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"RetireCell\x12\x1b.umbra.v1.RetireCellRequest\x1a\x1c.umbra.v1.RetireCellResponse\x12b\n" +
 	"\x13ScheduleMaintenance\x12$.umbra.v1.ScheduleMaintenanceRequest\x1a%.umbra.v1.ScheduleMaintenanceResponse\x12\\\n" +
-	"\x11CancelMaintenance\x12\".umbra.v1.CancelMaintenanceRequest\x1a#.umbra.v1.CancelMaintenanceResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\x11CancelMaintenance\x12\".umbra.v1.CancelMaintenanceRequest\x1a#.umbra.v1.CancelMaintenanceResponse\x12J\n" +
+	"\vSetLinkPlan\x12\x1c.umbra.v1.SetLinkPlanRequest\x1a\x1d.umbra.v1.SetLinkPlanResponse\x12P\n" +
+	"\rListLinkPlans\x12\x1e.umbra.v1.ListLinkPlansRequest\x1a\x1f.umbra.v1.ListLinkPlansResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_fleet_proto_rawDescOnce sync.Once
@@ -1547,6 +1549,10 @@ var file_umbra_v1_fleet_proto_goTypes = []any{
 	(*CancelMaintenanceResponse)(nil),   // 20: umbra.v1.CancelMaintenanceResponse
 	nil,                                 // 21: umbra.v1.Cell.LabelsEntry
 	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
+	(*SetLinkPlanRequest)(nil),          // 23: umbra.v1.SetLinkPlanRequest
+	(*ListLinkPlansRequest)(nil),        // 24: umbra.v1.ListLinkPlansRequest
+	(*SetLinkPlanResponse)(nil),         // 25: umbra.v1.SetLinkPlanResponse
+	(*ListLinkPlansResponse)(nil),       // 26: umbra.v1.ListLinkPlansResponse
 }
 var file_umbra_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.Cell.state:type_name -> umbra.v1.CellState
@@ -1568,16 +1574,20 @@ var file_umbra_v1_fleet_proto_depIdxs = []int32{
 	14, // 16: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
 	17, // 17: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
 	19, // 18: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
-	5,  // 19: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
-	7,  // 20: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
-	9,  // 21: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
-	11, // 22: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
-	13, // 23: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
-	15, // 24: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
-	18, // 25: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
-	20, // 26: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
+	23, // 19: umbra.v1.FleetService.SetLinkPlan:input_type -> umbra.v1.SetLinkPlanRequest
+	24, // 20: umbra.v1.FleetService.ListLinkPlans:input_type -> umbra.v1.ListLinkPlansRequest
+	5,  // 21: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
+	7,  // 22: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
+	9,  // 23: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
+	11, // 24: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
+	13, // 25: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
+	15, // 26: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
+	18, // 27: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
+	20, // 28: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
+	25, // 29: umbra.v1.FleetService.SetLinkPlan:output_type -> umbra.v1.SetLinkPlanResponse
+	26, // 30: umbra.v1.FleetService.ListLinkPlans:output_type -> umbra.v1.ListLinkPlansResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1588,6 +1598,7 @@ func file_umbra_v1_fleet_proto_init() {
 	if File_umbra_v1_fleet_proto != nil {
 		return
 	}
+	file_umbra_v1_link_plan_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -27,6 +27,8 @@ const (
 	FleetService_RetireCell_FullMethodName          = "/umbra.v1.FleetService/RetireCell"
 	FleetService_ScheduleMaintenance_FullMethodName = "/umbra.v1.FleetService/ScheduleMaintenance"
 	FleetService_CancelMaintenance_FullMethodName   = "/umbra.v1.FleetService/CancelMaintenance"
+	FleetService_SetLinkPlan_FullMethodName         = "/umbra.v1.FleetService/SetLinkPlan"
+	FleetService_ListLinkPlans_FullMethodName       = "/umbra.v1.FleetService/ListLinkPlans"
 )
 
 // FleetServiceClient is the client API for FleetService service.
@@ -49,6 +51,9 @@ type FleetServiceClient interface {
 	ScheduleMaintenance(ctx context.Context, in *ScheduleMaintenanceRequest, opts ...grpc.CallOption) (*ScheduleMaintenanceResponse, error)
 	// CancelMaintenance removes all of a cell's maintenance windows.
 	CancelMaintenance(ctx context.Context, in *CancelMaintenanceRequest, opts ...grpc.CallOption) (*CancelMaintenanceResponse, error)
+	// SetLinkPlan replaces the planned rates of a platform's ground link and crosslink.
+	SetLinkPlan(ctx context.Context, in *SetLinkPlanRequest, opts ...grpc.CallOption) (*SetLinkPlanResponse, error)
+	ListLinkPlans(ctx context.Context, in *ListLinkPlansRequest, opts ...grpc.CallOption) (*ListLinkPlansResponse, error)
 }
 
 type fleetServiceClient struct {
@@ -139,6 +144,26 @@ func (c *fleetServiceClient) CancelMaintenance(ctx context.Context, in *CancelMa
 	return out, nil
 }
 
+func (c *fleetServiceClient) SetLinkPlan(ctx context.Context, in *SetLinkPlanRequest, opts ...grpc.CallOption) (*SetLinkPlanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetLinkPlanResponse)
+	err := c.cc.Invoke(ctx, FleetService_SetLinkPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fleetServiceClient) ListLinkPlans(ctx context.Context, in *ListLinkPlansRequest, opts ...grpc.CallOption) (*ListLinkPlansResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLinkPlansResponse)
+	err := c.cc.Invoke(ctx, FleetService_ListLinkPlans_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FleetServiceServer is the server API for FleetService service.
 // All implementations must embed UnimplementedFleetServiceServer
 // for forward compatibility.
@@ -159,6 +184,9 @@ type FleetServiceServer interface {
 	ScheduleMaintenance(context.Context, *ScheduleMaintenanceRequest) (*ScheduleMaintenanceResponse, error)
 	// CancelMaintenance removes all of a cell's maintenance windows.
 	CancelMaintenance(context.Context, *CancelMaintenanceRequest) (*CancelMaintenanceResponse, error)
+	// SetLinkPlan replaces the planned rates of a platform's ground link and crosslink.
+	SetLinkPlan(context.Context, *SetLinkPlanRequest) (*SetLinkPlanResponse, error)
+	ListLinkPlans(context.Context, *ListLinkPlansRequest) (*ListLinkPlansResponse, error)
 	mustEmbedUnimplementedFleetServiceServer()
 }
 
@@ -192,6 +220,12 @@ func (UnimplementedFleetServiceServer) ScheduleMaintenance(context.Context, *Sch
 }
 func (UnimplementedFleetServiceServer) CancelMaintenance(context.Context, *CancelMaintenanceRequest) (*CancelMaintenanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelMaintenance not implemented")
+}
+func (UnimplementedFleetServiceServer) SetLinkPlan(context.Context, *SetLinkPlanRequest) (*SetLinkPlanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLinkPlan not implemented")
+}
+func (UnimplementedFleetServiceServer) ListLinkPlans(context.Context, *ListLinkPlansRequest) (*ListLinkPlansResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLinkPlans not implemented")
 }
 func (UnimplementedFleetServiceServer) mustEmbedUnimplementedFleetServiceServer() {}
 func (UnimplementedFleetServiceServer) testEmbeddedByValue()                      {}
@@ -358,6 +392,42 @@ func _FleetService_CancelMaintenance_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FleetService_SetLinkPlan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLinkPlanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).SetLinkPlan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_SetLinkPlan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).SetLinkPlan(ctx, req.(*SetLinkPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FleetService_ListLinkPlans_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLinkPlansRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).ListLinkPlans(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_ListLinkPlans_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).ListLinkPlans(ctx, req.(*ListLinkPlansRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FleetService_ServiceDesc is the grpc.ServiceDesc for FleetService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -396,6 +466,14 @@ var FleetService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelMaintenance",
 			Handler:    _FleetService_CancelMaintenance_Handler,
+		},
+		{
+			MethodName: "SetLinkPlan",
+			Handler:    _FleetService_SetLinkPlan_Handler,
+		},
+		{
+			MethodName: "ListLinkPlans",
+			Handler:    _FleetService_ListLinkPlans_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

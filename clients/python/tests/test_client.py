@@ -95,6 +95,22 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(umbra.UmbraError, "permission_denied"):
             self.client.cordon_cell(cell)
 
+    def test_operator_replaces_a_link_plan(self) -> None:
+        operator = self.enterContext(
+            umbra.Client(self.config["endpoints"], self.config["ca_file"], self.config["operator_token"])
+        )
+        operator.set_link_plan("p1", ground_link=[(timedelta(hours=10), 0), (timedelta(hours=11), 1e9)])
+        steps = operator.get_link_plan("p1")["groundLink"]
+        self.assertEqual([step.get("bitsPerSecond", "0") for step in steps], ["0", "1000000000"])
+        with self.assertRaisesRegex(umbra.UmbraError, r"crosslink\[1\].start"):
+            operator.set_link_plan("p1", crosslink=[(timedelta(hours=2), 0), (timedelta(hours=1), 8)])
+        with self.assertRaisesRegex(umbra.UmbraError, "not_found"):
+            operator.set_link_plan("p99")
+        with self.assertRaisesRegex(umbra.UmbraError, "permission_denied"):
+            self.client.set_link_plan("p1")
+        operator.set_link_plan("p1")
+        self.assertEqual(operator.get_link_plan("p1"), {"platform": "p1"})
+
     def test_submit_is_idempotent_and_errors_have_codes(self) -> None:
         spec = replace(SPEC, duration=timedelta(minutes=5))
         first, retry = self.client.submit("once", spec), self.client.submit("once", spec)

@@ -410,6 +410,26 @@ class Client:
         """Remove all of the cell's maintenance windows."""
         self._transport.call("FleetService/CancelMaintenance", {"cell": cell})
 
+    def set_link_plan(
+        self,
+        platform: str,
+        *,
+        ground_link: Iterable[tuple[datetime | timedelta, float]] = (),
+        crosslink: Iterable[tuple[datetime | timedelta, float]] = (),
+    ) -> None:
+        """Replace a platform's link plan with steps of (start, bits per second). A timedelta counts from now."""
+        now = datetime.now(UTC)
+        links = {
+            name: [{"start": format_time("start", start, now), "bitsPerSecond": math.ceil(rate)} for start, rate in steps]
+            for name, steps in [("groundLink", ground_link), ("crosslink", crosslink)]
+        }
+        self._transport.call("FleetService/SetLinkPlan", {"platform": platform, **links})
+
+    def get_link_plan(self, platform: str) -> Message:
+        """Return a platform's link plan, as the API encodes it."""
+        plan: Message = self._transport.call("FleetService/ListLinkPlans", {"platform": platform})["plans"][0]
+        return plan
+
     def upload(self, path: StrPath, name: str | None = None, *, on_progress: ProgressCallback | None = None) -> str:
         """Store a file or a directory as an artifact, and return its name once it is replicated.
 

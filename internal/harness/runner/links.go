@@ -16,7 +16,7 @@ var linkKinds = map[string]umbrav1.LinkKind{
 	scenario.LinkGround: umbrav1.LinkKind_LINK_KIND_GROUND, scenario.LinkCrosslink: umbrav1.LinkKind_LINK_KIND_CROSSLINK,
 }
 
-// scheduleLinks hands the simulator every link event of a run that begins at startTime.
+// scheduleLinks hands the simulator every link event of a run that begins at startTime, and the servers the planned ones.
 func (r *run) scheduleLinks(ctx context.Context, startTime time.Time) error {
 	for _, event := range r.outline.Links {
 		request := &umbrav1.InjectLinkRequest{
@@ -31,7 +31,7 @@ func (r *run) scheduleLinks(ctx context.Context, startTime time.Time) error {
 			return fmt.Errorf("inject the link event at %g s: %w", event.At, err)
 		}
 	}
-	return nil
+	return r.publishLinkPlans(ctx, startTime)
 }
 
 // recordGaps adds each gap of a ground link until now to the history.
