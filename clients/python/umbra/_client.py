@@ -420,7 +420,9 @@ class Client:
         """Replace a platform's link plan with steps of (start, bits per second). A timedelta counts from now."""
         now = datetime.now(UTC)
         links = {
-            name: [{"start": format_time("start", start, now), "bitsPerSecond": math.ceil(rate)} for start, rate in steps]
+            name: [
+                {"start": format_time("start", start, now), "bitsPerSecond": math.ceil(rate)} for start, rate in steps
+            ]
             for name, steps in [("groundLink", ground_link), ("crosslink", crosslink)]
         }
         self._transport.call("FleetService/SetLinkPlan", {"platform": platform, **links})
