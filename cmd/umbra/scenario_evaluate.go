@@ -75,7 +75,7 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	addNumber("Free while tasks waited", use.Fragmented)
 	addNumber("Free with no task waiting", use.Idle)
 	rows.addRow()
-	rows.addRow("SHARE OF REQUESTED WORK FINISHED")
+	rows.addRow("SHARE OF THE TRUE WORK FINISHED")
 	for _, shares := range []map[string]float64{report.FinishedByPriority, report.FinishedBySize} {
 		for _, group := range slices.Sorted(maps.Keys(shares)) {
 			addNumber(group, shares[group])
@@ -95,6 +95,9 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	addNumber("Accurate estimated windows", report.AccurateEstimates.Share)
 	addNumber("Rejections warned of at once", report.WarnedRejections.Share)
 	addNumber("Correct warnings", report.CorrectWarnings.Share)
+	addNumber("Complete pipelines", report.CompletePipelines.Share)
+	addNumber("Finished work in complete pipelines", report.UsefulWork.Share)
+	addNumber("Started underdeclared jobs finished", report.FinishedUnderdeclared.Share)
 	addNumber("Accepted tasks finished", report.AcceptedFinishShare)
 	addNumber("Accepted critical tasks finished", report.CriticalFinishShare)
 	rows.addField("Overdue tasks", fmt.Sprint(report.OverdueTasks))

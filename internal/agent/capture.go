@@ -164,6 +164,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 // prepareResult completes the outcome of a program in result, if the operation captures its result. If the program has
 // exited with status 0 but without one of its declared outputs, it returns those of the others that no version holds yet.
 func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation, result *core.Result) (partialOutputs []*umbrav1.Output, err error) {
+	if succeeding, isSucceeding := w.instance.(driver.Succeeding); isSucceeding && operation.Purpose == core.PurposeResult && !operation.HasFailed {
+		succeeding.MarkSuccess()
+	}
 	cooperating, isCooperating := w.instance.(driver.Cooperating)
 	if !isCooperating || operation.Purpose != core.PurposeResult {
 		return nil, nil

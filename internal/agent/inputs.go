@@ -25,7 +25,7 @@ var errUnreserved = errors.New("the move reserves too little storage")
 
 // stageInputs gives the job its inputs and its image. It outlasts an outage of the servers or of the holders.
 func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err error) {
-	if task.Spec.Exec == nil {
+	if task.Spec.Exec == nil && len(task.Spec.Inputs) == 0 {
 		return nil
 	}
 	for failureCount := 0; ; failureCount++ {

@@ -162,6 +162,12 @@ type Instance interface {
 	Stop()
 }
 
+// Succeeding is an [Instance] that the agent ends.
+type Succeeding interface {
+	// MarkSuccess makes the next Pause stage the outputs that commit only with the job's success.
+	MarkSuccess()
+}
+
 // Cooperating is an [Instance] whose job may choose the states from which it resumes.
 type Cooperating interface {
 	// IsStateConsistent reports whether the job can resume from the state that the

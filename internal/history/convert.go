@@ -50,7 +50,8 @@ func (c Converter) ConvertRequest(spec *umbrav1.TaskSpec) *Request {
 	return &Request{
 		Digest: ComputeDigest(spec), Power: convertLoad(spec.PowerWatts, 0).Power, Duration: spec.Duration.AsDuration(),
 		Deadline: c.convertTime(spec.Deadline), Priority: convertEnum(umbrav1.Priority_name, spec.Priority), StateBytes: spec.StateBytes,
-		EarliestStart: c.convertTime(spec.EarliestStart),
+		EarliestStart: c.convertTime(spec.EarliestStart), Group: spec.Group, Dependencies: listDeclaredDependencies(spec),
+		ActualPower: convertLoad(spec.GetSynthetic().GetActualPowerWatts(), 0).Power, ActualDuration: spec.GetSynthetic().GetActualDuration().AsDuration(),
 	}
 }
 
@@ -106,19 +107,23 @@ func convertCheckpoint(checkpoint *umbrav1.Checkpoint) Checkpoint {
 	}
 }
 
-func (c Converter) listDependencies(task *umbrav1.Task) (requestIDs []string) {
+func (c Converter) listDependencies(task *umbrav1.Task) []string {
 	if failed := task.Decision.GetReason().GetDependency(); failed != "" && task.State == umbrav1.TaskState_TASK_STATE_REJECTED {
 		return []string{failed}
 	}
 	if task.Spec.GetGroup() == "" || !new(c.ConvertStatus(task)).IsStarted() {
 		return nil
 	}
-	for _, input := range task.Spec.Inputs {
+	return listDeclaredDependencies(task.Spec)
+}
+
+func listDeclaredDependencies(spec *umbrav1.TaskSpec) (requestIDs []string) {
+	for _, input := range spec.Inputs {
 		if input.Task != "" {
 			requestIDs = append(requestIDs, input.Task)
 		}
 	}
-	return append(requestIDs, task.Spec.DependsOn...)
+	return append(requestIDs, spec.DependsOn...)
 }
 
 func (c Converter) convertSegment(segment *umbrav1.Segment) Segment {

@@ -173,8 +173,8 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 			elapsed = max(elapsed, exit.Time-start.Time)
 		}
 	}
-	if t.FirstSubmit != nil && elapsed < t.FirstSubmit.Request.Duration-roundingTolerance {
-		t.report(RuleSuccessWithoutWork, revision.Received, "a job of %v succeeded %v after its start", t.FirstSubmit.Request.Duration, elapsed)
+	if t.FirstSubmit != nil && elapsed < t.FirstSubmit.Request.GetActualDuration()-roundingTolerance {
+		t.report(RuleSuccessWithoutWork, revision.Received, "a job of %v succeeded %v after its start", t.FirstSubmit.Request.GetActualDuration(), elapsed)
 	}
 }
 

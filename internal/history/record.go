@@ -6,7 +6,10 @@
 // nanoseconds from the start of the run; power and heat are milliwatts.
 package history
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // FormatVersion is the version of the file format.
 const FormatVersion = 1
@@ -139,7 +142,15 @@ type Request struct {
 	StateBytes int64         `json:"state_bytes,omitempty"`
 	// EarliestStart is 0 if the request has none.
 	EarliestStart time.Duration `json:"earliest_start,omitempty"`
+	// ActualPower and ActualDuration are 0 if the job uses what it declares.
+	ActualPower    int64         `json:"actual_power,omitempty"`
+	ActualDuration time.Duration `json:"actual_duration,omitempty"`
+	Group          string        `json:"group,omitempty"`
+	Dependencies   []string      `json:"dependencies,omitempty"`
 }
+
+// GetActualDuration returns the run time that the job really needs.
+func (r *Request) GetActualDuration() time.Duration { return cmp.Or(r.ActualDuration, r.Duration) }
 
 // Task states and outcomes, by their names in the API.
 const (

@@ -178,8 +178,8 @@ func (t *taskChecker) findAnomalies() {
 	}
 	request := t.FirstSubmit.Request
 	isDisturbed := t.isDisturbed(Interval{t.Revisions[0].Time, end})
-	// A synthetic job never fails by itself. It may run out of time after a delay, and checkLoss judges a lost checkpoint.
-	ranOutOfTime := last.Time+request.Duration > request.Deadline && (isDisturbed || t.wasShed())
+	// A synthetic job never fails by itself. It may run out of time after a delay, or if the planner did not know its run time, and checkLoss judges a lost checkpoint.
+	ranOutOfTime := last.Time+request.GetActualDuration() > request.Deadline && (isDisturbed || t.wasShed() || request.ActualDuration > 0)
 	switch {
 	case last.State == StateFailed && !ranOutOfTime && !last.hasLostCheckpoint():
 		t.report(RuleFailedTask, last.Time, "the task failed on %s: %s", last.Cell, last.Failure)

@@ -300,7 +300,7 @@ func describeShortfall(cell *Cell, time int64, shortfall timeline.Shortfall) err
 
 // RequiresStaging reports whether task has a move that begins only once its target has staged the inputs.
 func RequiresStaging(task *ledgerpb.Task) bool {
-	return task.Move.GetTarget() != "" && !task.Move.SkipsStaging && task.Spec.Exec != nil && len(task.Spec.Inputs) > 0
+	return task.Move.GetTarget() != "" && !task.Move.SkipsStaging && len(task.Spec.Inputs) > 0
 }
 
 // SumInputBytes returns the size of the job's inputs.

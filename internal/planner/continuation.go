@@ -56,10 +56,10 @@ func (p *Planner) retryOnOwnCell(now int64, old *ledgerpb.Task) bool {
 }
 
 // rejectIfDeadlineUnreachable rejects task, a new record of a started task, if it is so far behind that it cannot
-// finish at full power. A program keeps its reservation, because it may need less than its duration.
+// finish at full power. A program, or a job that may overrun, keeps its reservation, because it may need less than its duration.
 func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bool {
 	neededTime, availableTime := lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power, max(0, task.Spec.Deadline-now)
-	if task.Spec.Exec != nil || neededTime <= availableTime+lifecycle.MaxWorkError || lifecycle.GetReservationEnd(task) <= now || !lifecycle.IsConnected(p.state, task.Cell) {
+	if task.Spec.Exec != nil || task.Spec.MayOverrun || neededTime <= availableTime+lifecycle.MaxWorkError || lifecycle.GetReservationEnd(task) <= now || !lifecycle.IsConnected(p.state, task.Cell) {
 		return false
 	}
 	p.rejectExpired(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime))

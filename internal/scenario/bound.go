@@ -16,7 +16,7 @@ const (
 // relaxations of which it is the smallest. docs/scenarios.md derives them.
 type Bound struct {
 	WattSeconds float64 `json:"watt_seconds"`
-	// Offered is what all distinct tasks request.
+	// Offered is the true work of all distinct tasks.
 	Offered float64 `json:"offered"`
 	// Budget is the power limits less the safety shares, integrated over the run.
 	Budget float64 `json:"budget"`
@@ -113,7 +113,7 @@ func (b *boundBuilder) addTask(task *Submit, visit func(*Submit, fluidJob, int))
 func (b *boundBuilder) relaxTask(task *Submit) (fluidJob, bool) {
 	job := fluidJob{
 		release: task.At, deadline: min(task.At+task.DeadlineSeconds, b.outline.EndTime.Seconds()),
-		powerWatts: min(task.PowerWatts, b.maxPowerWatts), heatRatio: task.GetHeatWatts() / task.PowerWatts,
+		powerWatts: min(task.GetActualPowerWatts(), b.maxPowerWatts), heatRatio: task.GetHeatWatts() / task.PowerWatts,
 		wattSeconds: task.GetWattSeconds(),
 	}
 	if job.heatRatio > 0 {
@@ -132,7 +132,7 @@ func (b *boundBuilder) relaxTask(task *Submit) (fluidJob, bool) {
 		job.release = max(job.release, approveTime)
 	}
 	const tolerance = 1e-9
-	return job, job.powerWatts >= task.GetMinPowerWatts()*(1-tolerance) && job.getSlack() >= -tolerance
+	return job, job.powerWatts >= min(task.GetMinPowerWatts(), task.GetActualPowerWatts())*(1-tolerance) && job.getSlack() >= -tolerance
 }
 
 func (b *boundBuilder) computeBound(model *LimitModel) Bound {

@@ -34,7 +34,7 @@ func ReadProblem(path string) (*Problem, error) {
 	problem := &Problem{}
 	builder, model, err := readTasks(path, func(task *Submit, job fluidJob, platformIndex int) {
 		problem.Tasks = append(problem.Tasks, ProblemTask{
-			Release: job.release, Deadline: job.deadline, PowerWatts: job.powerWatts, MinPowerWatts: task.GetMinPowerWatts(),
+			Release: job.release, Deadline: job.deadline, PowerWatts: job.powerWatts, MinPowerWatts: min(task.GetMinPowerWatts(), task.GetActualPowerWatts()),
 			HeatRatio: job.heatRatio, WattSeconds: job.wattSeconds, Platform: platformIndex,
 		})
 	})

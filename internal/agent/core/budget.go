@@ -47,10 +47,10 @@ func (l load) scaleTo(power int64) load {
 // transfers receive at the rate that the remaining heat allows.
 type budget struct {
 	reading Reading
-	// demand and granted are the totals of the jobs.
-	demand, granted load
-	draw            Draw
-	wakeAt          int64
+	// demand, granted and drawn are the totals of the jobs.
+	demand, granted, drawn load
+	draw                   Draw
+	wakeAt                 int64
 
 	recentBytes int64
 	// freeHeat is what the jobs left at the last grant. When it last fell,
@@ -128,7 +128,7 @@ func (c *Cell) enforceLimits() {
 		c.applyGrants(jobs, grants)
 	}
 	draw := Draw{
-		Power: b.granted.power, Heat: b.granted.heat,
+		Power: b.drawn.power, Heat: b.drawn.heat,
 		ReceiveRate: c.computeReceiveRate(b.reading.Heat-jobHeat, recentHeat), SendRate: c.computeSendRate(),
 	}
 	if draw != b.draw {
@@ -205,6 +205,7 @@ func (c *Cell) grantPower(j *job, granted load) {
 	c.visitJob(j)
 	isSuspension, isResumption := granted.power == 0, j.granted.power == 0
 	c.budget.granted = c.budget.granted.add(granted).subtract(j.granted)
+	c.budget.drawn = c.budget.drawn.add(computeDraw(j.origin.Spec, granted)).subtract(computeDraw(j.origin.Spec, j.granted))
 	j.granted = granted
 	if granted != j.demand {
 		j.progressAt = max(j.progressAt, c.now+firstProgressDelay)

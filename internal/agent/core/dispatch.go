@@ -30,7 +30,7 @@ func (c *Cell) isStartDue(j *job) bool {
 
 // stageInputs fetches the inputs of a job whose start is not due, while their holders are reachable.
 func (c *Cell) stageInputs(j *job) {
-	if j.prepared == nil && j.task.Spec.Exec != nil && len(j.task.Spec.Inputs) > 0 {
+	if j.prepared == nil && len(j.task.Spec.Inputs) > 0 {
 		j.prepared, j.directoryOwner = &ledgerpb.Content{}, j.task
 		c.startJobOperation(j, &Operation{Kind: OperationPrepare})
 	}

@@ -111,12 +111,14 @@ func (c *Cell) applyDriverExit(j *job, exit *ledgerpb.ExitReport) {
 }
 
 // endCompletedWork handles an instance that has done the work that its task
-// requested. A synthetic job succeeds. A program is ended only if its reservation
+// requested, or that of getExitWork, with which it succeeds. Any other is ended only if its reservation
 // has run out and cannot be extended; the planner would do so too, but without its logs.
 func (c *Cell) endCompletedWork(j *job) {
 	spec, ledgerTime := j.task.Spec, c.getLedgerTime()
-	if spec.Exec == nil {
-		j.hasEnded, j.endReportAt = true, c.now+firstProgressDelay // The planner expects this end.
+	if j.workDone >= getExitWork(spec) {
+		if j.hasEnded = true; endsAsDeclared(spec) {
+			j.endReportAt = c.now + firstProgressDelay // The planner expects this end.
+		}
 		c.exitInstance(j, &ledgerpb.ExitReport{})
 		return
 	}
@@ -134,10 +136,7 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 	exit.Failure = SanitizeMessage(exit.Failure)
 	exit.Instance = j.getInstance()
 	exit.ExitedAt = c.getLedgerTime()
-	exit.WorkDone = j.workDone
-	if j.origin.Spec.Exec == nil {
-		exit.WorkDone = min(exit.WorkDone, getRequestedWork(j.origin))
-	}
+	exit.WorkDone = min(j.workDone, getExitWork(j.origin.Spec))
 	j.phase, j.exit = phaseExited, exit
 	j.commit = &commit{purpose: PurposeResult}
 	if !ledger.NeedsObject(j.origin.Spec) {

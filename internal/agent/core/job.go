@@ -142,7 +142,7 @@ func (j *job) getWorkRate() int64 {
 	if j.isWaiting || j.hasEnded {
 		return 0
 	}
-	return j.granted.power
+	return computeWorkRate(j.origin.GetSpec(), j.granted.power)
 }
 
 // visitJob brings the job's work up to date. It precedes every change of its power.
@@ -184,7 +184,7 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting && j.task.Move != nil {
 		c.reportRestoreWait(j)
 	}
-	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= getRequestedWork(j.task) {
+	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= min(getRequestedWork(j.task), getExitWork(j.task.Spec)) {
 		c.endCompletedWork(j)
 	}
 	if j.phase >= phaseRunning {

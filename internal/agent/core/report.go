@@ -149,11 +149,13 @@ func (c *Cell) scheduleWorkWake(j *job) {
 		return
 	}
 	remainingWork := getRequestedWork(j.task) - j.workDone
-	if j.task.Spec.Exec != nil {
+	if !endsAsDeclared(j.task.Spec) {
 		remainingWork += j.task.ExtraWork
 	}
-	if power := j.getWorkRate(); power > 0 && remainingWork > 0 {
-		j.wakeBy(c.now + (remainingWork+power-1)/power)
+	for _, work := range [...]int64{remainingWork, getExitWork(j.task.Spec) - j.workDone} {
+		if power := j.getWorkRate(); power > 0 && work > 0 && work < Never/2 {
+			j.wakeBy(c.now + (work+power-1)/power)
+		}
 	}
 	isUnderpowered := j.phase == phaseStarting || j.getWorkRate() < j.demand.power
 	if !c.isSynchronized || !c.needsProgressReport(j, remainingWork) {

@@ -55,6 +55,8 @@ type instance struct {
 	next chainRecord
 	// rewrittenCount counts the extents that the instance has rewritten, and the fraction of the next one that is due.
 	rewrittenCount float64
+	// hasSucceeded makes the output dataName due, until isDataStaged.
+	hasSucceeded, isDataStaged bool
 }
 
 // Start returns at once. The instance writes or verifies its state in the background.
@@ -121,14 +123,27 @@ func (i *instance) getOutputPath(index uint64) string {
 	return filepath.Join(i.job.ResultDirectory, driver.OutputDirectoryName, fmt.Sprintf("chain-%06d.json", index))
 }
 
-// Pause rewrites the extents that workDone makes due, and stages an output. After
-// an error the next Pause repeats both.
+// Pause advances the state to workDone, and stages its outputs. After an error the next Pause repeats both.
 func (i *instance) Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if err := i.prepareState(ctx); err != nil {
 		return nil, err
 	}
+	data, err := i.writeData(ctx)
+	if err != nil {
+		return nil, err
+	}
+	links, err := i.extendChain(ctx, workDone)
+	if err != nil {
+		return nil, err
+	}
+	i.isDataStaged = i.hasSucceeded
+	return append(links, data...), nil
+}
+
+// extendChain rewrites the extents that workDone makes due, and returns the output that names the new state.
+func (i *instance) extendChain(ctx context.Context, workDone int64) ([]*umbrav1.Output, error) {
 	if workDone <= i.next.WorkDone && i.next.Index > 0 {
 		return nil, nil
 	}

@@ -37,6 +37,9 @@ type cell struct {
 	// disk holds the stored versions by object id, and instances the last that each job has restored or captured.
 	disk      map[uint64][]*version
 	instances map[uint64]*version
+	// cachedInputs holds the ids of the objects that the cell has fetched as inputs. The cache has no limit.
+	cachedInputs map[uint64]bool
+	stagings     map[*core.Operation]*staging
 
 	sendLink, receiveLink link
 	// flows holds the transfers of the cell's own operations. flowCount includes those of its peers that pass it.

@@ -1,9 +1,14 @@
 package evaluator
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
@@ -28,7 +33,7 @@ func convertPriority(priority string) umbrav1.Priority {
 
 func convertSpec(submit *scenario.Submit) *ledgerpb.Spec {
 	duration := max(1, toMilliseconds(submit.DurationSeconds))
-	return &ledgerpb.Spec{
+	spec := &ledgerpb.Spec{
 		Power:    max(1, scenario.ToMilliwatts(submit.PowerWatts)),
 		MinPower: max(1, scenario.ToMilliwatts(submit.GetMinPowerWatts())),
 		Heat:     scenario.ToMilliwatts(submit.GetHeatWatts()),
@@ -37,6 +42,34 @@ func convertSpec(submit *scenario.Submit) *ledgerpb.Spec {
 		Priority: convertPriority(submit.GetPriority()), Platforms: submit.Platforms, Cells: submit.Cells,
 		StateBytes: submit.StateBytes, DirtyMillionths: int64(submit.GetDirtyFraction() * 1e6),
 		CheckpointInterval: toMilliseconds(submit.CheckpointIntervalSeconds),
+		MayOverrun:         submit.ActualDurationSeconds > 0, DisablePrediction: submit.DisablePrediction,
+	}
+	if submit.ActualDurationSeconds > 0 || submit.ActualPowerWatts > 0 || submit.OutputBytes > 0 {
+		spec.SyntheticUsage = &ledgerpb.SyntheticUsage{
+			Duration: toMilliseconds(submit.ActualDurationSeconds), Power: scenario.ToMilliwatts(submit.ActualPowerWatts), OutputBytes: submit.OutputBytes,
+		}
+	}
+	if submit.Group != "" {
+		spec.Pipeline = &ledgerpb.Pipeline{Group: submit.Group, DependsOn: submit.DependsOn}
+	}
+	for _, input := range submit.Inputs {
+		spec.Inputs = append(spec.Inputs, &ledgerpb.Input{Artifact: input.Artifact, Task: input.Task, Path: input.Artifact + input.Task})
+	}
+	return spec
+}
+
+// getTrueUse returns the milliwatts and the milliseconds that a job really needs.
+func getTrueUse(spec *ledgerpb.Spec) (power, duration int64) {
+	return cmp.Or(spec.SyntheticUsage.GetPower(), spec.Power), cmp.Or(spec.SyntheticUsage.GetDuration(), spec.Duration)
+}
+
+// describeWork returns the fields of a quality.Task that follow from a request.
+func describeWork(key scenario.TaskKey, spec *ledgerpb.Spec) quality.Task {
+	power, duration := getTrueUse(spec)
+	return quality.Task{
+		Tenant: key.Tenant, RequestID: key.RequestID, Group: spec.Pipeline.GetGroup(), Dependencies: slices.Collect(ledger.ListDependencies(spec)),
+		Priority: spec.Priority.String(), PowerMilliwatts: spec.Power, WattSeconds: toWattSeconds(power * duration),
+		Duration: time.Duration(spec.Duration) * time.Millisecond, Deadline: toElapsed(spec.Deadline), IsUnderdeclared: duration > spec.Duration,
 	}
 }
 

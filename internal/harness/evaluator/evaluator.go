@@ -108,6 +108,7 @@ type run struct {
 	cellsByName map[string]*cell
 	network     network
 	seenKeys    map[scenario.TaskKey]bool
+	client      client
 	statistics  *statistics
 }
 
@@ -121,7 +122,7 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime, delays: newDelayModel(delay),
 		endTime: toLedgerTime(outline.EndTime), events: eventqueue.New[int64](), flags: schedule.NewFlagTracker(),
 		cellsByName: map[string]*cell{},
-		seenKeys:    map[scenario.TaskKey]bool{}, statistics: newStatistics(),
+		seenKeys:    map[scenario.TaskKey]bool{}, statistics: newStatistics(), client: newClient(),
 	}
 	r.network = network{run: r, dueAt: planner.Never, backplanes: slices.Repeat([]link{{capacity: r.fleet.BackplaneBitsPerSecond / 8000}}, r.fleet.Platforms)}
 	r.planner.BecomeLeader(r.now)
@@ -204,6 +205,7 @@ func (r *run) callPlanner(call func()) {
 		r.statistics.transactionCount++
 		for index, task := range change.Transaction.Tasks {
 			r.statistics.observeTask(r.now, change.Tasks[index].Old, task)
+			r.client.observeTask(task)
 		}
 		r.deliverChange(change)
 	}
@@ -252,10 +254,10 @@ func (r *run) playEvent(event scenario.Event) error {
 	case *scenario.Submit:
 		if !r.seenKeys[event.TaskKey] {
 			r.seenKeys[event.TaskKey] = true
-			r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
-				Tenant: event.Tenant, RequestId: event.RequestID, Spec: convertSpec(event),
-			}}})
+			r.submitTask(event)
 		}
+	case *scenario.Ingest:
+		r.ingestArtifact(event)
 	case *scenario.Cancel:
 		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: convertKey(event.TaskKey)}})
 	case *scenario.Approve:
@@ -278,6 +280,7 @@ func (r *run) playEvent(event scenario.Event) error {
 		for _, task := range r.state.Tasks() {
 			r.statistics.observeOutcome(r.now, task)
 		}
+		r.countUnsentTasks()
 	}
-	return nil
+	return r.client.err
 }

@@ -31,6 +31,8 @@ func (c *cell) start() {
 func (c *cell) kill(erasesDisk bool) {
 	c.isAlive, c.draw = false, core.Draw{}
 	clear(c.instances)
+	clear(c.stagings)
+	clear(c.cachedInputs)
 	c.run.network.abortFlows(func(f *flow) bool { return slices.Contains(f.cells, c) })
 	if erasesDisk {
 		c.diskID++

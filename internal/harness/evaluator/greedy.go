@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -15,8 +16,8 @@ const greedyRoundCount = 1500
 
 // greedy is the idealized baseline. In each round it takes all power back and
 // hands it out again by priority and then least slack, each task to the first
-// cell that fits it, throttled if only that fits. It knows the true limits,
-// suspends and moves for free, and drops a task once it cannot finish.
+// cell that fits it, throttled if only that fits. It knows the true limits and each job's true use,
+// suspends, moves and transfers for free, and drops a task once it cannot finish.
 type greedy struct {
 	fleet          *scenario.Fleet
 	model          *scenario.LimitModel
@@ -24,11 +25,15 @@ type greedy struct {
 	active         []*greedyTask
 	byKey          map[scenario.TaskKey]*greedyTask
 	free           freeTree
-	wattSeconds    float64
+	// tasks lists every task in order of submission.
+	tasks []*greedyTask
 }
 
 type greedyTask struct {
-	spec *ledgerpb.Spec
+	// spec has the job's true use as its declaration.
+	spec         *ledgerpb.Spec
+	outcome      quality.Task
+	dependencies []*greedyTask
 	// cellRanges holds the first and the end index of each range of allowed cells.
 	cellRanges    [][2]int
 	remainingWork int64
@@ -48,7 +53,14 @@ func runGreedy(ctx context.Context, path string, outline *scenario.Outline) (flo
 		byKey: map[scenario.TaskKey]*greedyTask{}, free: newFreeTree(outline.Fleet.CountCells()),
 	}
 	err = visitEvents(ctx, path, g.playEvent)
-	return g.wattSeconds, err
+	var counter quality.Counter
+	for _, task := range g.tasks {
+		if !task.isCancelled || task.outcome.IsFinishedInTime {
+			counter.AddTask(task.outcome)
+		}
+	}
+	counter.Summarize()
+	return counter.FinishedWattSeconds, err
 }
 
 func (g *greedy) playEvent(event scenario.Event) error {
@@ -75,7 +87,15 @@ func (g *greedy) playEvent(event scenario.Event) error {
 
 func (g *greedy) addTask(submit *scenario.Submit) {
 	spec := convertSpec(submit)
-	task := &greedyTask{spec: spec, remainingWork: spec.Power * spec.Duration, isHeld: g.fleet.NeedsApproval(submit.PowerWatts)}
+	task := &greedyTask{spec: spec, outcome: describeWork(submit.TaskKey, spec), isHeld: g.fleet.NeedsApproval(submit.PowerWatts)}
+	power, duration := getTrueUse(spec)
+	spec.Power, spec.MinPower, spec.Heat, spec.Duration = power, min(power, spec.MinPower), timeline.MulDiv(spec.Heat, power, spec.Power), duration
+	task.remainingWork = power * duration
+	for _, requestID := range task.outcome.Dependencies {
+		if dependency := g.byKey[scenario.TaskKey{Tenant: submit.Tenant, RequestID: requestID}]; dependency != nil {
+			task.dependencies = append(task.dependencies, dependency)
+		}
+	}
 	for _, platform := range spec.Platforms {
 		firstCell, endCell, _ := g.fleet.ParseTarget(platform) // The reader has validated it.
 		task.cellRanges = append(task.cellRanges, [2]int{firstCell, endCell})
@@ -84,11 +104,12 @@ func (g *greedy) addTask(submit *scenario.Submit) {
 		task.cellRanges = [][2]int{{0, g.fleet.CountCells()}}
 	}
 	g.byKey[submit.TaskKey] = task
-	g.active = append(g.active, task)
+	g.active, g.tasks = append(g.active, task), append(g.tasks, task)
 }
 
 func (g *greedy) runRound() {
 	g.active = slices.DeleteFunc(g.active, func(task *greedyTask) bool {
+		task.dependencies = slices.DeleteFunc(task.dependencies, func(dependency *greedyTask) bool { return dependency.outcome.IsFinishedInTime })
 		task.latestStart = task.spec.Deadline - task.remainingWork/task.spec.Power
 		return task.isCancelled || task.remainingWork <= 0 || task.latestStart < g.now
 	})
@@ -99,13 +120,11 @@ func (g *greedy) runRound() {
 		g.free.set(index, subtractSafetyShare(g.fleet, g.model.GetLimits(index, toElapsed(g.now+g.roundTime/2))))
 	}
 	for _, task := range g.active {
-		if task.isHeld {
+		if task.isHeld || len(task.dependencies) > 0 {
 			continue
 		}
 		task.remainingWork -= g.grantPower(task) * g.roundTime
-		if task.remainingWork <= 0 {
-			g.wattSeconds += toWattSeconds(task.spec.Power * task.spec.Duration)
-		}
+		task.outcome.IsFinishedInTime = task.remainingWork <= 0
 	}
 	g.now += g.roundTime
 }

@@ -52,6 +52,9 @@ type network struct {
 // startFlow sends hopBytes[i] from cells[i] to cells[i+1].
 func (n *network) startFlow(f *flow, hopBytes []int64) {
 	f.remainingBytes = float64(max(1, slices.Max(hopBytes)))
+	for _, member := range f.cells {
+		member.flowCount++
+	}
 	for index, byteCount := range hopBytes {
 		sender, receiver := f.cells[index], f.cells[index+1]
 		weight := float64(max(1, byteCount)) / f.remainingBytes
@@ -77,7 +80,12 @@ func (n *network) removeFlows(isRemoved func(*flow) bool, isComplete bool) {
 		if !isRemoved(f) {
 			return false
 		}
-		n.run.events.Push(n.run.now, func() { f.end(isComplete) })
+		n.run.events.Push(n.run.now, func() {
+			for _, member := range f.cells {
+				member.flowCount--
+			}
+			f.end(isComplete)
+		})
 		for _, c := range f.cells[1:] {
 			c.incomingRate = max(0, c.incomingRate-f.getIncomingRate(c))
 		}

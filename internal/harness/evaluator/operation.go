@@ -50,7 +50,7 @@ func (c *cell) countMissingBytes(id uint64, missing *version) int64 {
 	for _, stored := range c.disk[id] {
 		share = min(share, math.Abs(missing.rewriteCount-stored.rewriteCount))
 	}
-	byteCount := int64(share*float64(missing.content.StateBytes)) + estimateOverheadBytes(missing.content)
+	byteCount := int64(share*float64(missing.content.StateBytes)) + missing.content.ResultBytes + estimateOverheadBytes(missing.content)
 	if len(c.disk[id]) == 0 {
 		byteCount += int64(missing.content.Sequence) * outputBytes
 	}
@@ -72,7 +72,13 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		c.fetch(operation)
 		return
 	case core.OperationStart:
-		result = c.restoreState(operation)
+		if result = c.restoreState(operation); result.Status == core.StatusOK && len(operation.Task.Spec.Inputs) > 0 {
+			c.stageInputs(operation, result)
+			return
+		}
+	case core.OperationPrepare:
+		c.stageInputs(operation, result)
+		return
 	case core.OperationCapture:
 		result.Content = c.captureState(operation)
 	case core.OperationStop:
@@ -87,6 +93,9 @@ func (c *cell) StartOperation(operation *core.Operation) {
 
 // CancelOperation implements core.Effects.
 func (c *cell) CancelOperation(operation *core.Operation) {
+	if cancelled := c.stagings[operation]; cancelled != nil {
+		cancelled.endWith(core.Result{Status: core.StatusFailed})
+	}
 	if cancelled := c.flows[operation]; cancelled != nil {
 		c.run.network.abortFlows(func(f *flow) bool { return f == cancelled })
 	}
@@ -113,6 +122,8 @@ func (c *cell) captureState(operation *core.Operation) *ledgerpb.Content {
 	content := &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: []byte("result")}
 	if operation.Purpose != core.PurposeResult {
 		content.StateTree, content.StateBytes = []byte("state"), operation.Task.Spec.StateBytes
+	} else if !operation.HasFailed {
+		content.ResultBytes = operation.Task.Spec.SyntheticUsage.GetOutputBytes()
 	}
 	c.instances[id] = &version{content, operation.WorkDone, previous.rewriteCount + driver.ComputeDirtyShare(operation.Task, operation.WorkDone-previous.workDone)}
 	c.disk[id] = append(c.disk[id], c.instances[id])
@@ -158,20 +169,25 @@ func (c *cell) replicate(operation *core.Operation, pushes []push, pollCount int
 		chain = append(chain, admitted.receiver)
 	}
 	c.transferVersion(operation, chain, sent, func(byteCount int64, isComplete bool) core.Result {
-		result := core.Result{BytesSent: byteCount}
-		for _, admitted := range pushes {
-			if receiver := admitted.receiver; receiver.isAlive && receiver.core == admitted.core {
-				receiver.endPush(id, sent, isComplete)
-				if isComplete {
-					result.Receipts = append(result.Receipts, admitted.receipt)
-				}
-			}
-		}
+		result := core.Result{BytesSent: byteCount, Receipts: endPushes(pushes, id, sent, isComplete)}
 		if sent == nil {
 			result.Status = core.StatusLost
 		}
 		return result
 	})
+}
+
+// endPushes ends each push whose receiver's agent is still the same, and returns their receipts if isComplete.
+func endPushes(pushes []push, id uint64, sent *version, isComplete bool) (receipts []*ledgerpb.Receipt) {
+	for _, admitted := range pushes {
+		if receiver := admitted.receiver; receiver.isAlive && receiver.core == admitted.core {
+			receiver.endPush(id, sent, isComplete)
+			if isComplete {
+				receipts = append(receipts, admitted.receipt)
+			}
+		}
+	}
+	return receipts
 }
 
 func (c *cell) endPush(id uint64, received *version, isComplete bool) {
@@ -208,17 +224,11 @@ func (c *cell) transferVersion(operation *core.Operation, chain []*cell, sent *v
 		return
 	}
 	hopBytes, owner := make([]int64, len(chain)-1), c.core
-	for index, member := range chain {
-		member.flowCount++
-		if index > 0 {
-			hopBytes[index-1] = member.countMissingBytes(operation.ID, sent)
-		}
+	for index, member := range chain[1:] {
+		hopBytes[index] = member.countMissingBytes(operation.ID, sent)
 	}
 	f := &flow{cells: chain, priority: peer.ComputePriority(operation.Purpose, operation.Task.GetMove().GetAttempt()), purpose: operation.Purpose}
 	f.end = func(isComplete bool) {
-		for _, member := range chain {
-			member.flowCount--
-		}
 		delete(c.flows, operation)
 		result := finish(max(0, hopBytes[0]-int64(f.remainingBytes*f.uses[0].weight)), isComplete)
 		if c.core == owner {

@@ -32,7 +32,7 @@ type Report struct {
 	CriticalFinishShare float64 `json:"accepted_critical_finish_share"`
 	WindowsKeptShare    float64 `json:"reserved_windows_kept_share"`
 	OverdueTasks        int     `json:"overdue_tasks"`
-	// These are shares of the requested watt-seconds that finished in time.
+	// These are shares of the true watt-seconds that count as goodput.
 	FinishedByPriority map[string]float64 `json:"finished_by_priority"`
 	FinishedBySize     map[string]float64 `json:"finished_by_size"`
 	WorstTenantShare   float64            `json:"worst_tenant_share"`
@@ -115,10 +115,10 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 	if old == nil {
 		s.TaskCount++
 		s.MaxBacklog = max(s.MaxBacklog, s.waitingCount)
-		s.firstDecisions[task.Id] = quality.Task{
-			DecidedAt: toElapsed(now), WindowStart: toElapsed(decision.WindowStart), IsDeferred: isDeferred, IsReserved: decision.WindowReserved,
-			IsUnlikely: decision.WindowUnlikely, IsRejectedInitially: task.Status == ledgerpb.Status_STATUS_REJECTED,
-		}
+		first := describeWork(scenario.TaskKey{Tenant: task.Tenant, RequestID: task.RequestId}, task.Spec)
+		first.DecidedAt, first.WindowStart, first.IsDeferred, first.IsReserved = toElapsed(now), toElapsed(decision.WindowStart), isDeferred, decision.WindowReserved
+		first.IsUnlikely, first.IsRejectedInitially = decision.WindowUnlikely, task.Status == ledgerpb.Status_STATUS_REJECTED
+		s.firstDecisions[task.Id] = first
 		s.FirstOutcomes[decision.Outcome.String()]++
 		if isDeferred {
 			s.reservedDeferrals.Add(decision.WindowReserved, 1)
@@ -155,7 +155,6 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	if task.Status == ledgerpb.Status_STATUS_CANCELLED {
 		return
 	}
-	wattSeconds := toWattSeconds(spec.Power * spec.Duration)
 	isInTime := task.Status == ledgerpb.Status_STATUS_SUCCEEDED && task.FinishedAt <= spec.Deadline
 	if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Version > 1 {
 		s.rejectionNotices.add(float64(spec.Deadline-now)/1000, 1)
@@ -163,10 +162,7 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	if !ledger.IsFinished(task) && !ledger.IsAccepting(task.Decision.Outcome) && spec.Deadline < now {
 		s.OverdueTasks++
 	}
-	outcome.Tenant, outcome.WattSeconds = task.Tenant, wattSeconds
-	outcome.Priority, outcome.PowerMilliwatts, outcome.WasAccepted = spec.Priority.String(), spec.Power, task.StartedAt != 0
-	outcome.Duration, outcome.Deadline = time.Duration(spec.Duration)*time.Millisecond, toElapsed(spec.Deadline)
-	outcome.HasStarted, outcome.StartedAt = task.StartedAt != 0, toElapsed(task.StartedAt)
+	outcome.WasAccepted, outcome.HasStarted, outcome.StartedAt = task.StartedAt != 0, task.StartedAt != 0, toElapsed(task.StartedAt)
 	outcome.IsRejected, outcome.IsFinishedInTime = task.Status == ledgerpb.Status_STATUS_REJECTED, isInTime
 	outcome.IsOpen = !ledger.IsFinished(task) && spec.Deadline > now
 	s.quality.AddTask(outcome)
@@ -174,6 +170,7 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 
 func (s *statistics) newReport(bound scenario.Bound, greedyWattSeconds float64) *Report {
 	report := s.Report
+	report.Figures, report.MeanBacklog = s.quality.Summarize(), s.backlog.getValue()
 	report.Bound, report.GoodputWattSeconds = bound, s.quality.FinishedWattSeconds
 	report.IgnoredFaults = s.ignoredFaultCount
 	report.Goodput = getShare(quality.Tally{HeldWeight: report.GoodputWattSeconds, Weight: bound.WattSeconds})
@@ -195,6 +192,5 @@ func (s *statistics) newReport(bound scenario.Bound, greedyWattSeconds float64) 
 		report.PeakPlannerCores = max(report.PeakPlannerCores, busyTime.Seconds()/loadWindow.Seconds())
 	}
 	report.TransactionsPerTask = float64(s.transactionCount) / float64(max(1, s.TaskCount))
-	report.Figures, report.MeanBacklog = s.quality.Summarize(), s.backlog.getValue()
 	return &report
 }

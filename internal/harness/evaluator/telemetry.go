@@ -17,6 +17,7 @@ func (r *run) addCell(index int) {
 	added := &cell{
 		run: r, index: index, platformIndex: platformIndex, name: r.fleet.FormatCellName(index),
 		disk: map[uint64][]*version{}, instances: map[uint64]*version{}, flows: map[*core.Operation]*flow{},
+		cachedInputs: map[uint64]bool{}, stagings: map[*core.Operation]*staging{},
 	}
 	r.cells = append(r.cells, added)
 	r.cellsByName[added.name] = added

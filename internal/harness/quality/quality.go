@@ -23,10 +23,14 @@ const (
 
 // Task is what became of a task that was not cancelled. Times count from the start of the run.
 type Task struct {
-	Tenant string
+	Tenant, RequestID string
+	// Group is empty for a task that can have no Dependencies, and no consumer.
+	Group        string
+	Dependencies []string
 	// Priority is the name of a umbrav1.Priority.
-	Priority           string
-	PowerMilliwatts    int64
+	Priority        string
+	PowerMilliwatts int64
+	// WattSeconds is the job's true work, and Duration its declared run time.
 	WattSeconds        float64
 	Duration, Deadline time.Duration
 
@@ -40,6 +44,8 @@ type Task struct {
 	HasStarted, WasAccepted, IsRejected, IsFinishedInTime bool
 	// IsOpen is set if the run ended before the task did, and before its deadline.
 	IsOpen bool
+	// IsUnderdeclared is set if the job needs more than Duration.
+	IsUnderdeclared bool
 }
 
 // isWarned reports whether the first decision said that the task would probably not run.
@@ -76,12 +82,12 @@ func (t Tally) Summarize() Share {
 	return Share{Share: t.HeldWeight / t.Weight, Count: t.Count}
 }
 
-// Groups holds, for each group of tasks, the requested watt-seconds and those that finished in time.
+// Groups holds, for each group of tasks, the true watt-seconds and those that count as goodput.
 type Groups map[string]Tally
 
-func (g Groups) add(group string, task *Task) {
+func (g Groups) add(group string, task *Task, isUseful bool) {
 	tally := g[group]
-	tally.Add(task.IsFinishedInTime, task.WattSeconds)
+	tally.Add(isUseful, task.WattSeconds)
 	g[group] = tally
 }
 
@@ -97,9 +103,14 @@ type Figures struct {
 	CorrectWarnings   Share `json:"correct_warnings"`
 	SmallTenantWork   Share `json:"small_tenant_work"`
 	WorstSmallTenant  Share `json:"worst_small_tenant"`
+	CompletePipelines Share `json:"complete_pipelines"`
+	// UsefulWork is the share of the work that finished in time whose whole pipeline did.
+	UsefulWork            Share `json:"useful_work"`
+	FinishedUnderdeclared Share `json:"finished_underdeclared"`
 }
 
 // Counter accumulates Figures, and the service that tasks got. The zero Counter is empty.
+// The groups and FinishedWattSeconds include the tasks with a Group only after Summarize.
 type Counter struct {
 	// Accepted and Critical count the accepted tasks that are not open, and those that finished in time.
 	Accepted, Critical           Tally
@@ -109,6 +120,10 @@ type Counter struct {
 	accurateEstimates, warnedRejections, correctWarnings Tally
 	// standardWork is ByTenant for the standard tasks that had the time to finish.
 	standardWork Groups
+
+	completePipelines, usefulWork, finishedUnderdeclared Tally
+	// members holds the tasks with a Group until Summarize.
+	members []Task
 }
 
 type tenant struct {
@@ -129,8 +144,8 @@ func (c *Counter) AddTask(task Task) {
 		tolerance := max(minEstimateTolerance, (task.WindowStart-task.DecidedAt)/estimateToleranceDivisor)
 		c.accurateEstimates.Add(task.WindowStart > 0 && task.HasStarted && (task.StartedAt-task.WindowStart).Abs() <= tolerance, 1)
 	}
-	if task.IsFinishedInTime {
-		c.FinishedWattSeconds += task.WattSeconds
+	if task.IsUnderdeclared && task.HasStarted && !task.IsOpen {
+		c.finishedUnderdeclared.Add(task.IsFinishedInTime, 1)
 	}
 	if task.WasAccepted && !task.IsOpen {
 		c.Accepted.Add(task.IsFinishedInTime, 1)
@@ -138,19 +153,35 @@ func (c *Counter) AddTask(task Task) {
 			c.Critical.Add(task.IsFinishedInTime, 1)
 		}
 	}
-	if c.ByTenant == nil {
-		c.ByPriority, c.BySize, c.ByTenant, c.standardWork = Groups{}, Groups{}, Groups{}, Groups{}
-	}
-	c.ByPriority.add(task.Priority, &task)
-	c.BySize.add(classifySize(task.PowerMilliwatts), &task)
-	c.ByTenant.add(task.Tenant, &task)
-	if task.Priority == "PRIORITY_STANDARD" && !task.IsOpen && task.DecidedAt+task.Duration <= task.Deadline {
-		c.standardWork.add(task.Tenant, &task)
+	if task.Group == "" {
+		c.addWork(&task, task.IsFinishedInTime)
+	} else {
+		c.members = append(c.members, task)
 	}
 }
 
-// Summarize returns the figures of the tasks added so far.
+// addWork counts the work of task, which is goodput if isUseful.
+func (c *Counter) addWork(task *Task, isUseful bool) {
+	if isUseful {
+		c.FinishedWattSeconds += task.WattSeconds
+	}
+	if task.IsFinishedInTime {
+		c.usefulWork.Add(isUseful, task.WattSeconds)
+	}
+	if c.ByTenant == nil {
+		c.ByPriority, c.BySize, c.ByTenant, c.standardWork = Groups{}, Groups{}, Groups{}, Groups{}
+	}
+	c.ByPriority.add(task.Priority, task, isUseful)
+	c.BySize.add(classifySize(task.PowerMilliwatts), task, isUseful)
+	c.ByTenant.add(task.Tenant, task, isUseful)
+	if task.Priority == "PRIORITY_STANDARD" && !task.IsOpen && task.DecidedAt+task.Duration <= task.Deadline {
+		c.standardWork.add(task.Tenant, task, isUseful)
+	}
+}
+
+// Summarize returns the figures of the tasks, which must all have been added.
 func (c *Counter) Summarize() Figures {
+	c.addPipelines()
 	var tenants []tenant
 	for name, work := range c.ByTenant {
 		tenants = append(tenants, tenant{work.Weight, c.standardWork[name]})
@@ -175,6 +206,7 @@ func (c *Counter) Summarize() Figures {
 	return Figures{
 		AccurateEstimates: c.accurateEstimates.Summarize(), WarnedRejections: c.warnedRejections.Summarize(),
 		CorrectWarnings: c.correctWarnings.Summarize(), SmallTenantWork: work.Summarize(), WorstSmallTenant: worst,
+		CompletePipelines: c.completePipelines.Summarize(), UsefulWork: c.usefulWork.Summarize(), FinishedUnderdeclared: c.finishedUnderdeclared.Summarize(),
 	}
 }
 

@@ -90,8 +90,9 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	startTime := g.observeWaiting(task, revisions, end)
 	isFinishedInTime := last.State == history.StateSucceeded && last.FinishedAt <= request.Deadline
 	wasAccepted := slices.ContainsFunc(revisions, func(revision *history.Revision) bool { return revision.Decision.IsAccepting() })
-	wattSeconds := float64(request.Power) / 1000 * request.Duration.Seconds()
+	wattSeconds := float64(cmp.Or(request.ActualPower, request.Power)) / 1000 * request.GetActualDuration().Seconds()
 	g.quality.AddTask(quality.Task{
+		RequestID: task.RequestID, Group: request.Group, Dependencies: request.Dependencies, IsUnderdeclared: request.ActualDuration > request.Duration,
 		Tenant: task.Tenant, WattSeconds: wattSeconds, Priority: request.Priority, PowerMilliwatts: request.Power, Duration: request.Duration, Deadline: request.Deadline,
 		DecidedAt: first.Time, WindowStart: first.Decision.WindowStart, IsDeferred: first.Decision.Outcome == history.OutcomeDeferred,
 		IsReserved: first.Decision.IsReserved, IsUnlikely: first.Decision.IsUnlikely, IsRejectedInitially: first.State == history.StateRejected,

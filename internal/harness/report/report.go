@@ -156,7 +156,8 @@ func (b *builder) finishReport() {
 	report := &b.report
 	report.DecisionLatency = b.answers.summarizeLatency()
 	report.MaxUnavailableSeconds = b.answers.findLongestGap().Seconds()
-	report.GoodputWattSeconds, report.Guards = b.guards.quality.FinishedWattSeconds, b.guards.summarize()
+	report.Guards = b.guards.summarize()
+	report.GoodputWattSeconds = b.guards.quality.FinishedWattSeconds
 	report.Goodput = computeShare(report.GoodputWattSeconds, report.GoodputBoundWattSeconds)
 	report.LimitSteps = b.summarizeLimitSteps()
 }

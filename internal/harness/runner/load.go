@@ -30,6 +30,8 @@ type load struct {
 	seeds         [2]maphash.Seed
 	// unanswered maps the scenario.TaskKey of each first submission in flight to a channel that closes at its end.
 	unanswered sync.Map
+	// uploads maps the artifactKey of each upload in flight to a channel that closes at its end.
+	uploads sync.Map
 	// verdicts holds the approvals and denials of each task, in the scenario's order.
 	verdicts map[scenario.TaskKey][]verdictCall
 	recent   recentSubmissions
@@ -73,6 +75,8 @@ func (l *load) sendEvents(ctx context.Context) error {
 		switch event := event.(type) {
 		case *scenario.Submit:
 			l.sendSubmit(callCtx, event)
+		case *scenario.Ingest:
+			l.sendIngest(callCtx, event)
 		case *scenario.Cancel:
 			l.sendCancel(callCtx, event)
 		case *scenario.Approve:
@@ -139,6 +143,7 @@ func (l *load) sendSubmit(ctx context.Context, event *scenario.Submit) {
 		if isRepeated && request != first {
 			l.waitForFirstAnswer(event.TaskKey)
 		}
+		l.waitForInputs(event)
 		call := l.BeginCall(history.MethodSubmit, history.TaskKey(event.TaskKey), event.GetTime())
 		if !isRepeated {
 			l.recent.add(message)
@@ -161,8 +166,16 @@ func buildSpec(event *scenario.Submit) *umbrav1.TaskSpec {
 	spec := &umbrav1.TaskSpec{
 		PowerWatts: event.PowerWatts, MinPowerWatts: event.GetMinPowerWatts(), HeatWatts: new(event.GetHeatWatts()),
 		Duration: convertSeconds(event.DurationSeconds), Priority: priorities[event.GetPriority()], StateBytes: event.StateBytes,
-		Platforms: event.Platforms, Cells: event.Cells,
-		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{DirtyFraction: new(event.GetDirtyFraction())}},
+		Platforms: event.Platforms, Cells: event.Cells, Group: event.Group, DependsOn: event.DependsOn, DisablePrediction: event.DisablePrediction,
+		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{
+			DirtyFraction: new(event.GetDirtyFraction()), ActualPowerWatts: event.ActualPowerWatts, OutputBytes: event.OutputBytes,
+		}},
+	}
+	if event.ActualDurationSeconds > 0 {
+		spec.GetSynthetic().ActualDuration = convertSeconds(event.ActualDurationSeconds)
+	}
+	for _, input := range event.Inputs {
+		spec.Inputs = append(spec.Inputs, &umbrav1.Input{Artifact: input.Artifact, Task: input.Task})
 	}
 	if event.CheckpointIntervalSeconds > 0 {
 		spec.CheckpointInterval = convertSeconds(event.CheckpointIntervalSeconds)
