@@ -12,7 +12,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
 		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
 		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
-		newOverloadCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
+		newContactsCommand(), newOverloadCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
 }
 
 func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {
@@ -21,6 +21,12 @@ func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {
 
 func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.Command {
 	command := newGeneratorCommand(name, summary, "--platforms 4 --seed 7 --output "+name+".jsonl.gz")
+	addWaveFlags(command, &options, func() (scenario.Scenario, error) { return scenario.GenerateWave(options) })
+	return command
+}
+
+// addWaveFlags makes command set options from its flags, and write the result of generate.
+func addWaveFlags(command *cobra.Command, options *scenario.WaveOptions, generate func() (scenario.Scenario, error)) {
 	defaultCellCount, flags := options.Fleet.CountCells(), command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
 	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
@@ -37,15 +43,14 @@ func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.C
 	flags.Var(newFractionValue(&options.BurstFraction), "bursts", "share of the tasks that arrive in three bursts")
 	flags.Var(newFractionValue(&options.HeatCutFraction), "heat-cuts", "share of the platforms that lose 45% of their heat limit")
 	flags.Var(newFractionValue(&options.OscillatingFraction), "oscillating", "share of the platforms whose power limit oscillates")
-	flags.BoolVar(&options.IsFlat, "flat", false, "leave out the eclipse")
+	flags.BoolVar(&options.IsFlat, "flat", options.IsFlat, "leave out the eclipse")
 	flags.BoolVar(&options.IsOpenEnded, "open-ended", false, "let arrivals, durations and deadlines ignore the end of the run")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) {
 		if !flags.Changed("rate") {
 			options.RequestsPerSecond *= float64(options.Fleet.CountCells()) / float64(defaultCellCount)
 		}
-		return scenario.GenerateWave(options)
+		return generate()
 	})
-	return command
 }
 
 func newOverloadCommand() *cobra.Command {

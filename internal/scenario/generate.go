@@ -23,6 +23,7 @@ const (
 	streamPopularity
 	streamArrays
 	streamDisturbances
+	streamContacts
 )
 
 func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

@@ -36,6 +36,8 @@ type WaveOptions struct {
 	IsFlat bool
 	// IsOpenEnded lets requests arrive until the end, and their durations and deadlines pass it.
 	IsOpenEnded bool
+
+	links []Link
 }
 
 // NewWaveOptions returns the eclipse wave of the goodput and latency targets.
@@ -98,6 +100,9 @@ func GenerateWave(options WaveOptions) (Scenario, error) {
 	return newScenario(options.Fleet, options.DurationSeconds, func(merger *eventMerger) {
 		merger.scheduleLimits(outline.Limits)
 		merger.scheduleLeaderKill(options.KillLeaderAtSeconds)
+		for _, link := range options.links {
+			merger.schedule(&link)
+		}
 		workload.emitTasks(merger)
 	}), nil
 }

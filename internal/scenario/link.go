@@ -62,6 +62,8 @@ type Link struct {
 	Platforms []string `json:"platforms,omitempty"`
 	LinkConditions
 	IsDown bool `json:"down,omitempty"`
+	// Contacts takes effect through ReadOutline, which expands it into events.
+	Contacts *Contacts `json:"contacts,omitempty"`
 	// After ForSeconds the earlier conditions apply again. Nil means never.
 	ForSeconds *float64 `json:"for_seconds,omitempty"`
 }
@@ -70,6 +72,7 @@ func (l *Link) validate(fleet *Fleet) error {
 	errs := []error{
 		checkChoice("link", l.Kind, LinkGround, LinkCrosslink),
 		l.LinkConditions.validate(""),
+		l.Contacts.validate(fleet),
 		checkRange("for_seconds", getOrDefault(l.ForSeconds, 0), 0, maxSeconds),
 	}
 	for _, name := range l.Platforms {
@@ -80,11 +83,15 @@ func (l *Link) validate(fleet *Fleet) error {
 	return errors.Join(errs...)
 }
 
+func (l *Link) appliesTo(platform string) bool {
+	return len(l.Platforms) == 0 || slices.Contains(l.Platforms, platform)
+}
+
 func (l *Link) getEndTime() time.Duration {
 	if l.ForSeconds == nil {
 		return Never
 	}
-	return ToDuration(l.At + *l.ForSeconds)
+	return l.GetTime() + ToDuration(*l.ForSeconds)
 }
 
 // LinkState is the condition of a link at one time.
@@ -129,7 +136,7 @@ func (m *LinkModel) GetState(kind string, platformIndex int, at time.Duration) (
 	at, until = max(at, 0), Never
 	platform := FormatPlatformName(platformIndex)
 	for _, event := range slices.Backward(m.events) {
-		if event.Kind != kind || len(event.Platforms) > 0 && !slices.Contains(event.Platforms, platform) || at >= event.getEndTime() {
+		if event.Kind != kind || !event.appliesTo(platform) || at >= event.getEndTime() {
 			continue
 		}
 		if at < event.GetTime() {

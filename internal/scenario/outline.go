@@ -67,7 +67,8 @@ func ReadOutline(path string) (*Outline, error) {
 			outline.EndTime = event.GetTime()
 		}
 	}
-	return outline, nil
+	outline.Links, err = expandContacts(&outline.Fleet, outline.Links, outline.EndTime)
+	return outline, err
 }
 
 // NewLimitModel returns the limit model of the fleet with all the limit events added.

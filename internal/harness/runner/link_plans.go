@@ -14,8 +14,11 @@ import (
 // maxPlannedSteps covers 250 contacts.
 const maxPlannedSteps = 501
 
-// publishLinkPlans sets the plan of each platform that has planned link conditions in a run that begins at startTime.
+// publishLinkPlans replaces each platform's plan with its planned conditions in a run that begins at startTime, if the run emulates links.
 func (r *run) publishLinkPlans(ctx context.Context, startTime time.Time) error {
+	if r.outline.Fleet.GroundLink == nil && r.outline.Fleet.Crosslink == nil {
+		return nil
+	}
 	model, err := r.outline.NewLinkModel()
 	if err != nil {
 		return err
@@ -29,9 +32,6 @@ func (r *run) publishLinkPlans(ctx context.Context, startTime time.Time) error {
 		}
 		request := &umbrav1.SetLinkPlanRequest{
 			Platform: scenario.FormatPlatformName(platformIndex), GroundLink: listSteps(scenario.LinkGround), Crosslink: listSteps(scenario.LinkCrosslink),
-		}
-		if len(request.GroundLink)+len(request.Crosslink) == 0 {
-			continue
 		}
 		if _, err := r.Operator.Fleet.SetLinkPlan(ctx, request); err != nil {
 			return fmt.Errorf("set the link plan of %s: %w", request.Platform, err)

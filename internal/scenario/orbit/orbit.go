@@ -1,5 +1,5 @@
-// Package orbit predicts when a satellite in low Earth orbit is in the Earth's
-// shadow. It propagates mean elements with the secular effects of J2, without
+// Package orbit predicts when a satellite in low Earth orbit is in the Earth's shadow, and when
+// a ground station sees it. It propagates mean elements with the secular effects of J2, without
 // drag, and models the shadow as a cylinder. Within a day of the elements' epoch
 // that places a transition to within seconds.
 package orbit
@@ -74,11 +74,15 @@ func solveKepler(meanAnomaly, eccentricity float64) float64 {
 	return anomaly
 }
 
+func countDaysSinceJ2000(at time.Time) float64 {
+	const j2000UnixSeconds = 946728000
+	return (float64(at.UnixMilli())/1000 - j2000UnixSeconds) / 86400
+}
+
 // getSunDirection returns the unit vector toward the Sun in the equatorial frame
 // of date, by the Astronomical Almanac's low-precision formula (0.01 degrees).
 func getSunDirection(at time.Time) vector {
-	const j2000UnixSeconds = 946728000
-	days := (float64(at.UnixMilli())/1000 - j2000UnixSeconds) / 86400
+	days := countDaysSinceJ2000(at)
 	meanAnomaly := (357.528 + 0.9856003*days) * radiansPerDegree
 	longitude := (280.460 + 0.9856474*days + 1.915*math.Sin(meanAnomaly) + 0.020*math.Sin(2*meanAnomaly)) * radiansPerDegree
 	sinObliquity, cosObliquity := math.Sincos((23.439 - 4e-7*days) * radiansPerDegree)
@@ -93,7 +97,7 @@ func (e Elements) IsInShadow(at time.Time) bool {
 	return sunward < 0 && position.dot(position)-sunward*sunward < earthRadiusKm*earthRadiusKm
 }
 
-// Transition is an entry into the shadow or an exit from it.
+// Transition is an entry into the shadow or a contact, or an exit from it.
 type Transition struct {
 	Time    time.Time
 	IsEntry bool
@@ -102,23 +106,28 @@ type Transition struct {
 // FindShadowTransitions returns the transitions between from and to, in order,
 // to the millisecond. It may miss a grazing eclipse of less than 30 s.
 func (e Elements) FindShadowTransitions(from, to time.Time) []Transition {
+	return findTransitions(from, to, e.IsInShadow)
+}
+
+func findTransitions(from, to time.Time, isInside func(time.Time) bool) []Transition {
 	const searchStep = 30 * time.Second
 	var transitions []Transition
-	wasInShadow := e.IsInShadow(from)
+	wasInside := isInside(from)
 	for from.Before(to) {
 		next := from.Add(min(searchStep, to.Sub(from)))
-		if e.IsInShadow(next) != wasInShadow {
-			transitions = append(transitions, Transition{e.bisectTransition(from, next, wasInShadow), !wasInShadow})
-			wasInShadow = !wasInShadow
+		if isInside(next) != wasInside {
+			transitions = append(transitions, Transition{bisectTransition(from, next, isInside), !wasInside})
+			wasInside = !wasInside
 		}
 		from = next
 	}
 	return transitions
 }
 
-func (e Elements) bisectTransition(before, after time.Time, wasInShadow bool) time.Time {
+func bisectTransition(before, after time.Time, isInside func(time.Time) bool) time.Time {
+	wasInside := isInside(before)
 	for after.Sub(before) > time.Millisecond {
-		if middle := before.Add(after.Sub(before) / 2); e.IsInShadow(middle) == wasInShadow {
+		if middle := before.Add(after.Sub(before) / 2); isInside(middle) == wasInside {
 			before = middle
 		} else {
 			after = middle
