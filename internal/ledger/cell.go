@@ -33,6 +33,9 @@ type Cell struct {
 	// UnpackedStorage is the part of those inputs.
 	UnpackedStorage int64
 
+	// changeCount is the result of GetChangeCount.
+	changeCount uint64
+
 	state    *State
 	capacity timeline.Load
 	leases   leaseLayer
@@ -52,6 +55,9 @@ type Cell struct {
 func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] {
 	return readRecords(c.taskIDs, c.state.Task)
 }
+
+// GetChangeCount returns a number that rises whenever the cell's record or one of its tasks is replaced. It differs among replicas.
+func (c *Cell) GetChangeCount() uint64 { return c.changeCount }
 
 // TaskCount returns the number of tasks that Tasks yields.
 func (c *Cell) TaskCount() int { return len(c.taskIDs) }
@@ -158,6 +164,7 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 
 // countTask adds task to the cell's totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
+	c.changeCount++
 	AddReservations(&c.Timeline, task, c.Name, sign)
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
 		return

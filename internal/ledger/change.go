@@ -207,7 +207,7 @@ const minBatchedTasks = 16
 func (s *State) replaceTasks(change *Change) {
 	if len(change.Tasks) >= minBatchedTasks && len(change.Cells) == 1 && change.Cells[0].New != nil {
 		budget := &s.cells.Get(change.Cells[0].New.Name).Timeline
-		budget.BeginBatch()
+		budget.BeginBatch(&s.batchedGrants)
 		defer budget.EndBatch()
 	}
 	for _, task := range change.Tasks {
@@ -230,6 +230,7 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 		s.cells.Put(cell.Name, cell)
 		s.sortedCells.Set(record.Name, cell)
 	}
+	cell.changeCount++
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
 		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {

@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // State is the live records of a shard. It is not safe for concurrent use.
@@ -49,6 +50,8 @@ type State struct {
 
 	changes      arena.Arena[Change]
 	transactions arena.Arena[transactionBlock]
+	// batchedGrants is the buffer of the timeline's batch in replaceTasks.
+	batchedGrants []timeline.Grant
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int

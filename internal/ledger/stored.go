@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // These numbers of functions share the cells' part of LoadStored, and of EndStoredTasks.
@@ -78,7 +79,7 @@ func (s *State) LoadStored(records StoredRecords, runAll func(...func())) *Chang
 	if !s.isLoadingTasks {
 		s.isLoadingTasks = true
 		for cell := range s.Cells("") {
-			cell.Timeline.BeginBatch()
+			cell.Timeline.BeginBatch(new([]timeline.Grant))
 		}
 	}
 	parts := []func(){

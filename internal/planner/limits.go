@@ -29,17 +29,10 @@ func (p *Planner) addPublisherGrace(cell *cellEntry, dueAt, grace int64) int64 {
 // commitLimits commits record, the next record of cell, together with the shedding
 // that its limits force. cell is nil if it is new.
 func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
-	transaction := p.committer.NewTransaction(now)
-	transaction.Cells = []*ledgerpb.Cell{record}
-	if cell == nil || cell.TaskCount() == 0 {
-		return p.committer.Commit(transaction)
-	}
-	if limits := ledger.ComputeCustomerLimits(record); !cell.Timeline.FitsLimits(limits, now) {
-		plan := p.newCellPlanOf(now, cell, p.state.PeekCellTasks(cell.Cell))
-		plan.ShedToLimits(limits)
-		transaction.Tasks = plan.ListRevisions()
-	}
-	return p.committer.Commit(transaction)
+	cut := &p.scratch.cut
+	defer cut.releaseRecords()
+	p.planShedding(now, cell, record, cut)
+	return p.commitCut(now, cut)
 }
 
 // riseTimeout is for how many milliseconds a forecast rise binds after its start
@@ -55,12 +48,18 @@ func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {
 }
 
 // publishTelemetry commits each publication, together with the shedding that it
-// forces, in a transaction of its own. It drops those that are not the cell's newest.
-func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
+// forces, in a transaction of its own. It drops those that are not the cell's newest. cut may be nil.
+func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand, cut *PreparedCut) *ledgerpb.Result {
 	result, hasNewCells := &ledgerpb.Result{}, false
 	for _, publication := range command.Publications {
 		var previous *ledgerpb.Cell
 		cell, isRetired := p.fleet.cells.Get(publication.Cell), false
+		if cut.isResultOf(now, publication, cell) {
+			if err := p.commitCut(now, cut); err != nil {
+				result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+			}
+			continue
+		}
 		if cell != nil {
 			previous = cell.Record
 		} else if previous, isRetired = p.state.NewCellRecord(publication.Cell, publication.Platform); !isRetired && command.SkipsNewCells {

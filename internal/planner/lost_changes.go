@@ -27,7 +27,7 @@ func (p *Planner) repeatLostPublication(now int64, current, previous *ledgerpb.C
 		telemetry.Publisher = lost.Publisher
 	}
 	publication := &ledgerpb.Publication{Cell: current.Name, Platform: current.Platform, Telemetry: telemetry, Forecast: previous.Limits}
-	p.publishTelemetry(now, &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}})
+	p.publishTelemetry(now, &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}}, nil)
 }
 
 // recordNotices records the notices of the lost part of the history, and repeats the updates that cannot end a task.

@@ -81,6 +81,7 @@ type scratch struct {
 	plans         [2]preemption.Plan
 	prefetchKeys  ledger.PrefetchKeys
 	planIndex     int
+	cut           PreparedCut
 }
 
 // New returns a planner for state, and indexes the records that state already has.
@@ -253,7 +254,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_Approve:
 		return p.approveTask(now, kind.Approve)
 	case *ledgerpb.Command_Publish:
-		return p.publishTelemetry(now, kind.Publish)
+		return p.publishTelemetry(now, kind.Publish, nil)
 	case *ledgerpb.Command_SetPolicy:
 		return p.setPolicy(now, kind.SetPolicy, command.ReadSequence)
 	case *ledgerpb.Command_SetQuota, *ledgerpb.Command_SyncQuota, *ledgerpb.Command_GiveQuota:

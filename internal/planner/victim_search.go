@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
@@ -80,7 +79,11 @@ func (p *Planner) countPreemptionProbes(task *ledgerpb.Task, rank ledgerpb.Rank,
 
 // newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless retainLastPlan has taken that.
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *preemption.Plan {
-	return p.newCellPlanOf(now, cell, cell.Tasks())
+	p.scratch.tasks = slices.AppendSeq(p.scratch.tasks[:0], cell.Tasks())
+	p.prefetchRecords(p.scratch.tasks)
+	plan := &p.scratch.plans[p.scratch.planIndex]
+	plan.Reset(&planHost{planner: p, cell: cell}, now, cell.Cell, p.scratch.tasks)
+	return plan
 }
 
 // retainLastPlan makes the last plan valid until the next call.
@@ -104,14 +107,6 @@ func (p *Planner) prefetchRecords(tasks []*ledgerpb.Task) {
 		keys.Tenants = append(keys.Tenants, hashindex.HashName(task.Tenant))
 	}
 	p.PrefetchIndexes(keys)
-}
-
-func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *preemption.Plan {
-	p.scratch.tasks = slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
-	p.prefetchRecords(p.scratch.tasks)
-	plan := &p.scratch.plans[p.scratch.planIndex]
-	plan.Reset(&planHost{planner: p, cell: cell}, now, cell.Cell, p.scratch.tasks)
-	return plan
 }
 
 // planHost implements preemption.Host.

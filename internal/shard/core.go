@@ -93,6 +93,7 @@ type Core struct {
 
 	queues       [classCount]commandQueue
 	publications publicationQueue
+	preparedCuts [maxPreparedCuts]planner.PreparedCut
 	finished     finishedTasks
 	pipeline     pipeline
 	reads        readQueue

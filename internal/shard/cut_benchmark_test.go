@@ -85,7 +85,8 @@ func (f *fullFleet) executeCommands(commands ...*ledgerpb.Command) {
 	}
 }
 
-// BenchmarkCutOfLongJobs measures the serial CPU time of a 35% cut. In a profile, it has the label phase=cut.
+// BenchmarkCutOfLongJobs measures the serial CPU time of a 35% cut, which excludes the concurrent planning of its cells.
+// In a profile, it has the label phase=cut.
 func BenchmarkCutOfLongJobs(b *testing.B) {
 	go gctune.Tune(b.Context())
 	for _, platformCount := range []int{40, 100, 400} {

@@ -36,8 +36,6 @@ type queuedPublication struct {
 	number  uint64
 	waiters []*publishCommand
 	mayShed bool
-	// decoding is nil until the decoding of the cell's tasks has begun, and then delivers its result.
-	decoding chan ledger.TaskDecoding
 }
 
 // publishCommand collects the results of the publications of one command.

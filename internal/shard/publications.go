@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 )
 
 const (
@@ -16,8 +16,9 @@ const (
 	publicationWeight   = 4
 	minPublicationSlice = 4 * time.Millisecond
 	maxPublicationSlice = 40 * time.Millisecond
-	// The tasks of the next decodingLookahead cells of a cut are decoded on other goroutines.
-	decodingLookahead = 32
+	// The cells of a batch are planned concurrently, and then committed in order. It ends at either bound.
+	maxPreparedCuts  = 64
+	maxPreparedTasks = 4096
 	// maxCutLead is how long reports and the planner's own work may wait for publications, in milliseconds.
 	maxCutLead = 300
 )
@@ -53,10 +54,8 @@ func (c *Core) runPublications() {
 		timeSlice = min(max(publicationWeight*clock.Sub(c.publicationTurnEnd), minPublicationSlice), maxPublicationSlice)
 	}
 	sliceEnd := clock.Add(timeSlice)
-	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); count++ {
-		entry := c.publications.pop()
-		c.startDecodings()
-		c.runPublication(clock.UnixMilli(), entry)
+	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); {
+		count += c.runPublicationBatch(clock.UnixMilli())
 		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock
@@ -66,43 +65,29 @@ func (c *Core) canRunPublications() bool {
 	return !c.publications.isEmpty() && c.hasCapacity(classControl)
 }
 
-// startDecodings decodes the tasks that the next publications may shed. A large shard holds those only encoded.
-func (c *Core) startDecodings() {
-	count := 0
-	c.publications.byDueTime.Scan(func(entry *queuedPublication) bool {
-		if entry.mayShed && entry.decoding == nil {
-			entry.decoding = make(chan ledger.TaskDecoding, 1)
-			c.startDecoding(c.state.Cell(entry.key.cell), entry.decoding)
+// runPublicationBatch plans and commits the publications that are due first, and returns their number.
+// Every cut is planned against the state before the batch, so no decision depends on the number of goroutines.
+func (c *Core) runPublicationBatch(now int64) int {
+	entries, cutIndexes := make([]*queuedPublication, 0, maxPreparedCuts), make([]int, 0, maxPreparedCuts)
+	for taskCount := 0; len(entries) < maxPreparedCuts && taskCount < maxPreparedTasks && !c.publications.isEmpty(); {
+		entry := c.publications.pop()
+		if cell := c.state.Cell(entry.key.cell); entry.mayShed && cell != nil {
+			cutIndexes, taskCount = append(cutIndexes, len(entries)), taskCount+cell.TaskCount()
 		}
-		count++
-		return count < decodingLookahead
+		entries = append(entries, entry)
+	}
+	runInParallel(c.runInBackground, cutIndexes, func(index int) {
+		c.planner.PrepareCut(now, entries[index].publication, &c.preparedCuts[index])
 	})
+	for index, entry := range entries {
+		c.runPublication(now, entry, &c.preparedCuts[index])
+	}
+	return len(entries)
 }
 
-// startDecoding sends the tasks of cell, which may be nil, to result, if any need decoding.
-func (c *Core) startDecoding(cell *ledger.Cell, result chan<- ledger.TaskDecoding) {
-	if cell == nil || c.runInBackground == nil {
-		return
-	}
-	if decoding := c.state.NewTaskDecoding(cell); len(decoding) > 0 {
-		c.runInBackground(func() {
-			decoding.DecodeTasks()
-			result <- decoding
-		})
-	}
-}
-
-func (c *Core) runPublication(now int64, entry *queuedPublication) {
+func (c *Core) runPublication(now int64, entry *queuedPublication, cut *planner.PreparedCut) {
 	command := &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{entry.publication}, SkipsNewCells: entry.key.skipsNewCells}
-	var decoding ledger.TaskDecoding
-	select {
-	case decoding = <-entry.decoding:
-	default: // The planner decodes the tasks itself, which is faster than waiting for a starved goroutine.
-	}
-	var result *ledgerpb.Result
-	c.state.RunWithDecodedTasks(decoding, func() {
-		result = c.planner.Execute(now, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: command}})
-	})
+	result := c.planner.ExecuteCut(now, command, cut)
 	c.collectChanges()
 	for _, waiter := range entry.waiters {
 		if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {

@@ -3,10 +3,10 @@ package shard
 import (
 	"errors"
 	"runtime"
+	"sync"
 	"testing"
 	"weak"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -108,29 +108,29 @@ func TestPresentCutPrecedesDistantForecastCuts(t *testing.T) {
 	}
 }
 
-func TestCutIgnoresATaskThatChangedAfterItWasDecoded(t *testing.T) {
+func TestNewLeaderShedsEncodedTasksOfSeveralCells(t *testing.T) {
 	leader, f := newFollower(t), newFollower(t)
 	leader.log.onPropose = func(data []byte) { f.log.events = append(f.log.events, f.makeEntry(leader.log.term, data)) }
-	leader.leadCells(1)
-	leader.submit(makeSubmit("a", "first"), makeSubmit("a", "second"), makeSubmit("a", "cancelled"))
+	leader.leadCells(3)
+	leader.submit(makeSubmit("a", "first"), makeSubmit("a", "second"), makeSubmit("a", "third"))
 	leader.settle()
 	f.step() // A follower holds its tasks only encoded.
-	decoding := f.state.NewTaskDecoding(f.state.Cell("p0-c0"))
-	decoding.DecodeTasks()
 	f.log.term = leader.log.term
 	f.changeLeader(true)
-	f.submit(makeCancel("a", "cancelled"))
-	f.submit(makeFleetPublish(1, 2, 1000))
+	var background sync.WaitGroup
+	defer background.Wait()
+	f.runInBackground = background.Go // The workers stay inline for so few changes.
+
+	answer := f.submit(makeFleetPublish(3, 2, 0))
 	f.settle()
 
-	answer := f.enqueue(nil, makeFleetPublish(1, 3, 0))
-	entry, _ := f.publications.byDueTime.Min()
-	entry.decoding = make(chan ledger.TaskDecoding, 1)
-	entry.decoding <- decoding
-	f.settle()
-
-	if len(decoding) != 3 || answer.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NONE || f.state.TaskCount() != 2 {
-		t.Errorf("%d decoded and %d live tasks with the result %v, expected 3, 2 and a success", len(decoding), f.state.TaskCount(), answer.results[0])
+	if answer.results[0].Refusal != ledgerpb.Refusal_REFUSAL_NONE || f.state.TaskCount() != 3 {
+		t.Errorf("%d live tasks with the result %v, expected 3 and a success", f.state.TaskCount(), answer.results[0])
+	}
+	for _, task := range f.state.Tasks() {
+		if len(task.Reservation) > 0 {
+			t.Errorf("task %q has the reservation %v, expected none", task.RequestId, task.Reservation)
+		}
 	}
 }
 

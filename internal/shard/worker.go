@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -68,4 +69,25 @@ func (w *worker) takeJobs() (jobs []job) {
 	jobs, w.queued = w.queued, nil
 	w.isRunning = len(jobs) > 0
 	return jobs
+}
+
+// runInParallel calls run for each of items, and returns when all calls have. runInBackground may be nil.
+// The caller takes items too, so it never waits for a goroutine that a busy host has not yet scheduled.
+func runInParallel[T any](runInBackground func(func()), items []T, run func(T)) {
+	var takenCount atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(items))
+	runItems := func() {
+		for count := takenCount.Add(1); count <= int64(len(items)); count = takenCount.Add(1) {
+			run(items[count-1])
+			unfinished.Done()
+		}
+	}
+	if runInBackground != nil {
+		for range min(len(items), runtime.GOMAXPROCS(0)) - 1 {
+			runInBackground(runItems)
+		}
+	}
+	runItems()
+	unfinished.Wait()
 }

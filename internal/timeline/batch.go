@@ -1,18 +1,43 @@
 package timeline
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // BeginBatch defers the effect of Add until EndBatch, which takes one pass for any number
-// of reservations. No other method may be called in between.
-func (t *Timeline) BeginBatch() { t.batch = new([]Grant) }
+// of reservations. No other method may be called in between. Until then, the batch uses the storage of buffer.
+func (t *Timeline) BeginBatch(buffer *[]Grant) { *buffer, t.batch = (*buffer)[:0], buffer }
 
-// boundary is the start or the end of the grant with an index, as sign is 1 or -1.
+// boundary is the sum of the changes of the reservations at one time.
 type boundary struct {
-	time        int64
-	index, sign int32
+	time   int64
+	change Load
+}
+
+// listBoundaries returns one boundary for each time at which a grant starts or ends, in ascending order.
+func listBoundaries(grants []Grant) []boundary {
+	times := make([]int64, 0, 2*len(grants))
+	for index := range grants {
+		// Most grants start where the previous one of their profile ends.
+		if index == 0 || grants[index-1].End != grants[index].Start {
+			times = append(times, grants[index].Start)
+		}
+		times = append(times, grants[index].End)
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	boundaries, endIndex := make([]boundary, len(times)), 0
+	for index, time := range times {
+		boundaries[index].time = time
+	}
+	for index := range grants {
+		grant, startIndex := &grants[index], endIndex
+		if times[startIndex] != grant.Start {
+			startIndex, _ = slices.BinarySearch(times, grant.Start)
+		}
+		endIndex, _ = slices.BinarySearch(times, grant.End)
+		boundaries[startIndex].change.add(&grant.Load)
+		boundaries[endIndex].change = boundaries[endIndex].change.Minus(grant.Load)
+	}
+	return boundaries
 }
 
 // EndBatch applies the calls of Add since BeginBatch.
@@ -22,11 +47,7 @@ func (t *Timeline) EndBatch() {
 	if len(grants) == 0 {
 		return
 	}
-	boundaries := make([]boundary, 0, 2*len(grants))
-	for index, grant := range grants {
-		boundaries = append(boundaries, boundary{grant.Start, int32(index), 1}, boundary{grant.End, int32(index), -1})
-	}
-	slices.SortFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.time, b.time) })
+	boundaries := listBoundaries(grants)
 	maxStepCount := len(old) + len(boundaries)
 	t.offset = maxStepCount/8 + 2
 	t.buffer = make([]Step, maxStepCount+2*t.offset)
@@ -39,8 +60,9 @@ func (t *Timeline) EndBatch() {
 		} else {
 			base.Start = boundaries[0].time
 		}
-		for ; len(boundaries) > 0 && boundaries[0].time == base.Start; boundaries = boundaries[1:] {
-			added = added.Plus(grants[boundaries[0].index].Load.Times(int64(boundaries[0].sign)))
+		if len(boundaries) > 0 && boundaries[0].time == base.Start {
+			added.add(&boundaries[0].change)
+			boundaries = boundaries[1:]
 		}
 		step := Step{base.Start, base.Limit, base.Reserved.Plus(added)}
 		if len(steps) == 0 || !haveEqualLoads(&steps[len(steps)-1], &step) {

@@ -20,7 +20,7 @@ func TestBatchEqualsSingleAdditions(t *testing.T) {
 		expected.AddGrant(drawGrant())
 		expected.Trim(random.Int64N(20))
 		actual := expected.Clone()
-		actual.BeginBatch()
+		actual.BeginBatch(new([]Grant))
 		for range random.IntN(40) {
 			grant := drawGrant()
 			expected.AddGrant(grant)
