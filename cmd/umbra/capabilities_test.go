@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -24,7 +25,7 @@ func waitForCommandText(t *testing.T, commandLine, expectedText string) {
 	})
 }
 
-// Regular files stand in for the device nodes, and a file for the meter.
+// /dev/null stands in for the device nodes, and a file for the meter.
 func TestLabelsAndDevicesOnTwoShards(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
@@ -39,7 +40,7 @@ func TestLabelsAndDevicesOnTwoShards(t *testing.T) {
 	meterPath := writeTestFile(t, "meter", "60 60")
 	specPath := writeTestFile(t, "cdi.json", fmt.Sprintf(`{"cdiVersion": "0.5.0", "kind": "example.com/gpu", "devices": [
  {"name": "a", "containerEdits": {"deviceNodes": [{"path": "/dev/accel0", "hostPath": %[1]q}]}},
- {"name": "b", "containerEdits": {"deviceNodes": [{"path": "/dev/accel1", "hostPath": %[1]q}]}}]}`, writeTestFile(t, "node", "")))
+ {"name": "b", "containerEdits": {"deviceNodes": [{"path": "/dev/accel1", "hostPath": %[1]q}]}}]}`, os.DevNull))
 	agent := cluster.FindProcess("p3-c0")
 	agent.Stop()
 	agent.Argv = append(agent.Argv, "--label", "sensor=sar", "--device-spec", specPath, "--devices", "a,b",
@@ -51,7 +52,7 @@ func TestLabelsAndDevicesOnTwoShards(t *testing.T) {
 	for index := range 6 {
 		expectCommand(t, fmt.Sprint(submit, "--duration 10ms --wait --synthetic --require sensor=sar --id scene", index), 0, "p3-c0")
 	}
-	expectCommand(t, submit+"--synthetic --network", exitTaskFailed, "REQUIREMENTS_UNMET")
+	expectCommand(t, submit+"--synthetic --network", exitTaskFailed, "REQUIREMENTS_UNMET", "it needs network=true")
 	expectCommand(t, submit+"--synthetic --resource gpu=1.5", exitUsage, "spec.resources")
 
 	image := imagetest.Build(t, nil)

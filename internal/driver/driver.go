@@ -137,8 +137,8 @@ type Exit struct {
 	// Interrupted is set if the instance ends through no fault of the job. It has
 	// no result and costs no attempt, and the job resumes from its last checkpoint.
 	Interrupted bool
-	// WasSignalled, with Interrupted, says that the instance ended after its stop signal, which is no fault of its cell either.
-	WasSignalled bool
+	// IsPlanned, with Interrupted, says that the instance ended after its stop signal, or to end its device's draw, which is no fault of its cell either.
+	IsPlanned bool
 	// EngineFault, with Interrupted, says why the instance could not continue in process mode.
 	EngineFault *ledgerpb.EngineFault
 }

@@ -15,6 +15,8 @@ const (
 	WholeDevice = 1000
 	// MaxDevicesPerCell is the number of bits in a mask.
 	MaxDevicesPerCell = 64
+	// MaxDeviceDrainTime is the milliseconds after a job's suspension by which its devices are idle, or the job has been ended.
+	MaxDeviceDrainTime = 4_000
 )
 
 // GetDeviceMask returns the devices that task, which may be nil, holds on the named cell.

@@ -115,7 +115,7 @@ func TestExitAfterAStopSignalBlamesNeitherTaskNorCell(t *testing.T) {
 	}
 	for range 2 * maxInterruptedRestarts {
 		for _, requestID := range requestIDs {
-			s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{Interrupted: true, WasSignalled: true}))
+			s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{Interrupted: true, IsPlanned: true}))
 			s.expectStatus(requestID, pb.Status_STATUS_STARTED)
 		}
 	}

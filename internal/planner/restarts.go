@@ -43,7 +43,7 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 			return false
 		}
 		suspectedCount++
-	case report.WasSignalled:
+	case report.IsPlanned:
 		return true
 	case now-task.Restart.GetNotBefore() >= restartResetDelay:
 		count, suspectedCount = 0, 0

@@ -52,6 +52,7 @@ type budget struct {
 	draw                   Draw
 	wakeAt                 int64
 
+	drains      []deviceDrain
 	recentBytes int64
 	// freeHeat is what the jobs left at the last grant. When it last fell,
 	// reception had caused residualHeat, which is gone by residualUntil.
@@ -95,6 +96,9 @@ func (c *Cell) updateDemand(j *job) {
 }
 
 func (c *Cell) setDemand(j *job, demand load) {
+	if demand.power == 0 && j.demand.power > 0 {
+		c.recordDrain(j)
+	}
 	c.budget.demand = c.budget.demand.add(demand).subtract(j.demand)
 	j.demand = demand
 }
@@ -109,7 +113,7 @@ func (c *Cell) enforceLimits() {
 	}
 	// Heat that has not decayed delays an increase, but takes nothing from a job.
 	recentHeat := b.reading.TransferHeat * min(b.recentBytes, b.reading.LinkRate) / max(1, b.reading.LinkRate)
-	presentLimit := load{limit.power, min(limit.heat, max(b.granted.heat, b.reading.Heat-recentHeat))}
+	presentLimit := c.subtractDrains(load{limit.power, min(limit.heat, max(b.granted.heat, b.reading.Heat-recentHeat))})
 	jobHeat := b.demand.heat
 	if b.demand.fitsIn(presentLimit) {
 		c.applyGrants(c.visitedJobs, nil)
@@ -120,7 +124,7 @@ func (c *Cell) enforceLimits() {
 		jobs := slices.DeleteFunc(slices.Clone(c.jobs.all), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
 		grants := computeSheddingGrants(jobs, limit)
 		jobHeat = sumLoads(grants).heat
-		if jobHeat > presentLimit.heat {
+		if !sumLoads(grants).fitsIn(presentLimit) {
 			// Increases wait, so that a new job does not displace one that runs.
 			grants = capGrants(jobs, grants, presentLimit)
 			b.wakeAt = c.now + heatPollInterval
@@ -166,7 +170,7 @@ func sumLoads(loads []load) (total load) {
 func capGrants(jobs []*job, grants []load, limit load) []load {
 	capped := slices.Clone(grants)
 	for index, j := range jobs {
-		if grants[index].heat > j.granted.heat && grants[index].power >= j.granted.power {
+		if j.granted.fitsIn(grants[index]) {
 			capped[index] = j.granted
 		}
 	}

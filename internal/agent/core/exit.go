@@ -93,7 +93,7 @@ func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
 		return
 	}
 	c.NotifyEnd(now, taskID, epoch)
-	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted, WasSignalled: ended.WasSignalled, EngineFault: ended.EngineFault}
+	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted, IsPlanned: ended.IsPlanned, EngineFault: ended.EngineFault}
 	switch j.phase {
 	case phaseStarting:
 		j.exit = exit

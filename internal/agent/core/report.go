@@ -90,7 +90,7 @@ func (c *Cell) reportCommit(j *job) {
 		report.Kind = &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
 			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
 			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: pending.receipts,
-			SuspectedCellFault: exit.SuspectedCellFault, EngineFault: exit.EngineFault, Usage: exit.Usage, WasSignalled: exit.WasSignalled,
+			SuspectedCellFault: exit.SuspectedCellFault, EngineFault: exit.EngineFault, Usage: exit.Usage, IsPlanned: exit.IsPlanned,
 			CountsOutputsAhead: exit.CountsOutputsAhead,
 		}}
 	} else {

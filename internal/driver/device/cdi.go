@@ -19,6 +19,8 @@ const LibraryDirectory = "/umbra/device/lib"
 // ProgramDirectory has their programs.
 const ProgramDirectory = "/umbra/device/bin"
 
+const otherReadWrite = 0o006
+
 // Access is what a sandbox needs in order to use some devices.
 type Access struct {
 	// Mounts maps paths in the sandbox to device nodes and files of the host.
@@ -70,7 +72,11 @@ func (a Access) addEdits(edits cdi.ContainerEdits) error {
 		a.Variables[name] = value
 	}
 	for _, node := range edits.DeviceNodes {
-		a.Mounts[node.Path] = cmp.Or(node.HostPath, node.Path)
+		hostPath := cmp.Or(node.HostPath, node.Path)
+		if info, err := os.Stat(hostPath); err == nil && info.Mode()&otherReadWrite != otherReadWrite {
+			return fmt.Errorf("%s has the mode %#o, and a job can open only a node that every user may read and write", hostPath, info.Mode().Perm())
+		}
+		a.Mounts[node.Path] = hostPath
 	}
 	for _, mount := range edits.Mounts {
 		directory, name := path.Split(mount.ContainerPath)

@@ -82,29 +82,33 @@ func (c *Claim) SetRunning(isRunning bool, endJob func(cause error)) {
 	}
 }
 
+// watchSuspension lasts as long as the suspension, because queued work that draws little may precede work that draws much.
 func (c *Claim) watchSuspension(changeCount int, endJob func(cause error)) {
-	for uncheckedMask := c.task.DeviceMask; uncheckedMask != 0; {
+	for {
 		time.Sleep(drainTimeout)
 		mask, isSuspended := c.findUnpaidDevices(changeCount)
 		if !isSuspended {
 			return
 		}
-		if mask&uncheckedMask == 0 {
-			continue
+		if err := c.pool.checkIdleDevices(mask); err != nil {
+			if laterMask, _ := c.findUnpaidDevices(changeCount); laterMask == mask {
+				endJob(err)
+				return
+			}
 		}
-		watts, err := c.pool.measureDraw(mask & uncheckedMask)
-		if err == nil && watts > c.pool.config.IdlePowerWatts {
-			err = fmt.Errorf("its device still drew %.0f W after %v, expected at most %g W", watts, drainTimeout, c.pool.config.IdlePowerWatts)
-		}
-		if laterMask, _ := c.findUnpaidDevices(changeCount); laterMask != mask {
-			continue
-		}
-		if err != nil {
-			endJob(err)
-			return
-		}
-		uncheckedMask &^= mask
 	}
+}
+
+// checkIdleDevices returns an error unless the meter shows that each device in mask is idle.
+func (p *Pool) checkIdleDevices(mask uint64) error {
+	if mask == 0 {
+		return nil
+	}
+	watts, err := p.measureDraw(mask, meterTimeout)
+	if err == nil && watts > p.config.IdlePowerWatts {
+		return fmt.Errorf("its device still drew %.0f W after %v, expected at most %g W", watts, drainTimeout, p.config.IdlePowerWatts)
+	}
+	return err
 }
 
 // findUnpaidDevices returns the claim's devices that no running job shares, if the suspension that began at changeCount has lasted.

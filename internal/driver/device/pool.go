@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -20,11 +21,15 @@ import (
 const IndexesVariable = "UMBRA_DEVICES"
 
 // A device executes queued work after its job's threads have stopped. It has drainTimeout for that,
-// and the meter has meterTimeout, which leaves 2 of the 5 s of a cut for ending the job.
+// the meter has meterTimeout, and killTimeout remains for ending the job.
 const (
-	drainTimeout = 2 * time.Second
+	drainTimeout = ledger.MaxDeviceDrainTime*time.Millisecond - meterTimeout - killTimeout
 	meterTimeout = time.Second
+	killTimeout  = time.Second
 )
+
+// firstMeterTimeout lets the meter load its driver.
+const firstMeterTimeout = 30 * time.Second
 
 // Config is the operator's description of a cell's devices.
 type Config struct {
@@ -70,6 +75,10 @@ func NewPool(config Config) (*Pool, error) {
 		if p.Record.Kind, p.accesses, err = readSpec(config.SpecPath, config.Names); err != nil {
 			return nil, fmt.Errorf("device spec %s: %w", config.SpecPath, err)
 		}
+		// A meter that never works would end every suspended job.
+		if _, err := p.measureDraw(1<<count-1, firstMeterTimeout); err != nil {
+			return nil, err
+		}
 	}
 	return p, nil
 }
@@ -88,8 +97,8 @@ func (p *Pool) GetAccess(mask uint64) Access {
 }
 
 // measureDraw returns the highest draw in watts of the devices in mask.
-func (p *Pool) measureDraw(mask uint64) (highestWatts float64, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), meterTimeout)
+func (p *Pool) measureDraw(mask uint64, timeout time.Duration) (highestWatts float64, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", p.config.MeterCommand)
 	command.WaitDelay = meterTimeout / 10
@@ -100,8 +109,8 @@ func (p *Pool) measureDraw(mask uint64) (highestWatts float64, err error) {
 	}
 	for _, index := range ledger.ListDeviceIndexes(mask) {
 		watts, err := strconv.ParseFloat(readings[index], 64)
-		if err != nil {
-			return 0, fmt.Errorf("device meter: %w", err)
+		if err != nil || math.IsNaN(watts) {
+			return 0, fmt.Errorf("the device meter printed %.40q, expected a number of watts", readings[index])
 		}
 		highestWatts = max(highestWatts, watts)
 	}

@@ -28,5 +28,5 @@ func (d *Driver) addDeviceAccess(job driver.Job, variables, mounts map[string]st
 // endForDeviceDraw kills a suspended job, which is the only way to discard the work that it has queued on a device.
 func (i *instance) endForDeviceDraw(cause error) {
 	i.logs[1].writeNotice("umbra: the suspended job was ended, and resumes from its last checkpoint: " + cause.Error() + "\n")
-	i.killWithExit(driver.Exit{Interrupted: true})
+	i.killWithExit(driver.Exit{Interrupted: true, IsPlanned: true})
 }

@@ -524,7 +524,7 @@ func TestSignalledJobNeverDecidesTheOutcome(t *testing.T) {
 		require.WaitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
 		j.Instance.(driver.Cooperating).SendStopSignal()
 		exit := <-j.exits
-		if saved := j.checkpointedState.Load(); exit != (driver.Exit{Interrupted: true, WasSignalled: true}) || saved != expected || j.readState("state") != expected {
+		if saved := j.checkpointedState.Load(); exit != (driver.Exit{Interrupted: true, IsPlanned: true}) || saved != expected || j.readState("state") != expected {
 			t.Errorf("%s: exit = %+v, checkpointed state = %q, last state = %q, expected an interruption and %q", handler, exit, saved, j.readState("state"), expected)
 		}
 	}

@@ -189,7 +189,7 @@ func (i *instance) awaitExit() {
 		exit.Interrupted = true
 	case wasSignalled && exit.Failure == "":
 		_ = i.job.Host.RequestCheckpoint(i.ctx) // fails only once the instance is stopped
-		exit = driver.Exit{Interrupted: true, WasSignalled: true}
+		exit = driver.Exit{Interrupted: true, IsPlanned: true}
 	case exit == driver.Exit{}:
 	case exit.Failure == "" && i.hasExhaustionError.Load():
 		exit = driver.Exit{Interrupted: true}
@@ -295,7 +295,7 @@ func (i *instance) commitCheckpoint(ctx context.Context, isLocal bool) error {
 	}
 	// A last call is answered only if the move was aborted, and the job may exit next.
 	if mustRestart || isLastCall {
-		i.killWithExit(driver.Exit{Interrupted: true, WasSignalled: isLastCall})
+		i.killWithExit(driver.Exit{Interrupted: true, IsPlanned: isLastCall})
 		return errors.New("the job is restarting")
 	}
 	i.points.endRequest()

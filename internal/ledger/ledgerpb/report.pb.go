@@ -1131,8 +1131,8 @@ type ExitReport struct {
 	SuspectedCellFault string `protobuf:"bytes,40,opt,name=suspected_cell_fault,json=suspectedCellFault,proto3" json:"suspected_cell_fault,omitempty"`
 	// With interrupted, why the instance could not continue in process mode.
 	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
-	// With interrupted: the instance ended after its stop signal, which is no fault of its cell either.
-	WasSignalled bool `protobuf:"varint,71,opt,name=was_signalled,json=wasSignalled,proto3" json:"was_signalled,omitempty"`
+	// With interrupted: the instance ended after its stop signal, or to end its device's draw, which is no fault of its cell either.
+	IsPlanned bool `protobuf:"varint,71,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
@@ -1243,9 +1243,9 @@ func (x *ExitReport) GetEngineFault() *EngineFault {
 	return nil
 }
 
-func (x *ExitReport) GetWasSignalled() bool {
+func (x *ExitReport) GetIsPlanned() bool {
 	if x != nil {
-		return x.WasSignalled
+		return x.IsPlanned
 	}
 	return false
 }
@@ -2256,7 +2256,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xe2\x04\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xdc\x04\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2268,8 +2268,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\breceipts\x18\a \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12 \n" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x120\n" +
 	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12<\n" +
-	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12#\n" +
-	"\rwas_signalled\x18G \x01(\bR\fwasSignalled\x12)\n" +
+	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12\x1d\n" +
+	"\n" +
+	"is_planned\x18G \x01(\bR\tisPlanned\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
 	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\"k\n" +

@@ -1254,9 +1254,9 @@ func (m *ExitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.WasSignalled {
+	if m.IsPlanned {
 		i--
-		if m.WasSignalled {
+		if m.IsPlanned {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2563,7 +2563,7 @@ func (m *ExitReport) SizeVT() (n int) {
 		l = m.EngineFault.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WasSignalled {
+	if m.IsPlanned {
 		n += 3
 	}
 	if m.Usage != nil {
@@ -5478,7 +5478,7 @@ func (m *ExitReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 71:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasSignalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlanned", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5495,7 +5495,7 @@ func (m *ExitReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WasSignalled = bool(v != 0)
+			m.IsPlanned = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)

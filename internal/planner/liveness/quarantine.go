@@ -159,7 +159,7 @@ func (m *Monitor) RecordJobOutcome(now int64, task *ledgerpb.Task, exit *ledgerp
 	if exit.EngineFault != nil { // The job or its image is the more likely cause.
 		return
 	}
-	if exit.WasSignalled {
+	if exit.IsPlanned {
 		return
 	}
 	if exit.Interrupted {

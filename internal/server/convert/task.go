@@ -77,6 +77,9 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		PeakMemoryBytes:    task.Usage.GetPeakMemoryBytes(),
 		Verdict:            convertVerdict(task.Verdict),
 	}
+	if reason := converted.Decision.GetReason(); reason.GetCode() == umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET && task.Spec != nil {
+		reason.Message += "; it needs " + describeRequirements(task.Spec) + ", and 'umbra platform list' shows what the cells have"
+	}
 	if ledger.IsStarted(task) || task.Recovery != nil {
 		block.convertRecovery(task, now)
 	}

@@ -1,0 +1,22 @@
+package core_test
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestPowerOfSuspendedDeviceIsWithheldUntilItHasDrained(t *testing.T) {
+	owner, successor, bystander := newTask(1, 800*watt, hour), newTask(2, 800*watt, hour), newTask(3, 200*watt, hour)
+	owner.Spec.Resources = &pb.DeviceRequest{Kind: "gpu", Thousandths: ledger.WholeDevice}
+	owner.Reservation[0].End, successor.Reservation[0].Start = 10*second, 10*second
+	cell := &pb.Cell{Name: self, Agent: &pb.Agent{Devices: &pb.Devices{Kind: "gpu", Count: 1, Power: 700 * watt}}}
+	h := newHarness(t, cell, owner, successor, bystander)
+	h.expectPower(1_000 * watt)
+
+	h.elapse(10*second + ledger.MaxDeviceDrainTime - 1)
+	h.expectPower(200 * watt)
+	h.elapse(second)
+	h.expectPower(1_000 * watt)
+}
