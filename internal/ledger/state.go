@@ -52,6 +52,8 @@ type State struct {
 	transactions arena.Arena[transactionBlock]
 	// batchedGrants is the buffer of the timeline's batch in replaceTasks.
 	batchedGrants []timeline.Grant
+	// isReadOnly is set during RunReadOnly.
+	isReadOnly bool
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int
@@ -84,8 +86,18 @@ func (s *State) Time() int64 { return s.time }
 
 // Task returns the unfinished task with the given id, or nil.
 func (s *State) Task(id uint64) *ledgerpb.Task {
+	if s.isReadOnly {
+		return s.tasks.peek(id)
+	}
 	s.readCount++
 	return s.tasks.get(id)
+}
+
+// RunReadOnly calls run, which may read the state on many goroutines and must not change it. Its reads affect neither the cache nor ReadCount.
+func (s *State) RunReadOnly(run func()) {
+	s.isReadOnly = true
+	run()
+	s.isReadOnly = false
 }
 
 // RereadTasks yields the record that each of tasks has when its turn comes, and skips those that have finished.

@@ -30,8 +30,8 @@ type cutHost struct {
 
 func (h *cutHost) AddCost(cost int64) { h.cost += cost }
 
-// PrepareCut plans publication into cut, for ExecuteCut. It only reads the planner and the ledger,
-// so calls with different cuts may run concurrently while no other method does.
+// PrepareCut plans publication into cut, for ExecuteCut. It only reads the planner and the ledger, so
+// calls with different cuts may run concurrently within ledger.State.RunReadOnly. A method of cutHost must therefore fill no cache.
 func (p *Planner) PrepareCut(now int64, publication *ledgerpb.Publication, cut *PreparedCut) {
 	now, cut.publication = max(now, p.state.Time()), nil
 	cell := p.fleet.cells.Get(publication.Cell)

@@ -19,15 +19,24 @@ func TestConcurrentPreparationCommitsTheSameTransactions(t *testing.T) {
 	t.Parallel()
 	listChanges := func(isConcurrent bool) []*ledger.Change {
 		s := newFullShard(t, 1)
+		// With an energy quota and a start delay, a demand reads the task's present record.
+		for _, task := range s.state.Tasks()[:200] {
+			s.planner.Execute(s.now, &pb.Command{Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{Tenant: task.Tenant, ReservedWork: 1000 * watt * hour}}})
+			s.planner.margins.ObserveExit(s.now+second, task, &pb.ExitReport{ExitedAt: s.now + second})
+		}
 		publications := s.newFleetCut(1300).GetPublish().Publications
 		cuts := make([]PreparedCut, len(publications))
 		var group sync.WaitGroup
-		for index, publication := range publications {
-			if group.Go(func() { s.planner.PrepareCut(s.now, publication, &cuts[index]) }); !isConcurrent {
-				group.Wait()
+		readCount := s.state.ReadCount()
+		s.state.RunReadOnly(func() {
+			for index, publication := range publications {
+				if group.Go(func() { s.planner.PrepareCut(s.now, publication, &cuts[index]) }); !isConcurrent {
+					group.Wait()
+				}
 			}
-		}
-		group.Wait()
+			group.Wait()
+		})
+		expectEqual(t, "read count", s.state.ReadCount(), readCount)
 		for index, publication := range publications {
 			revision := cuts[index].revisions[0]
 			expectEqual(t, "refusal", s.executeCut(publication, &cuts[index]), pb.Refusal_REFUSAL_NONE)

@@ -76,8 +76,10 @@ func (c *Core) runPublicationBatch(now int64) int {
 		}
 		entries = append(entries, entry)
 	}
-	runInParallel(c.runInBackground, cutIndexes, func(index int) {
-		c.planner.PrepareCut(now, entries[index].publication, &c.preparedCuts[index])
+	c.state.RunReadOnly(func() {
+		runInParallel(c.runInBackground, cutIndexes, func(index int) {
+			c.planner.PrepareCut(now, entries[index].publication, &c.preparedCuts[index])
+		})
 	})
 	for index, entry := range entries {
 		c.runPublication(now, entry, &c.preparedCuts[index])
