@@ -149,11 +149,8 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
 	priority := peer.ComputePriority(operation.Purpose, operation.Task.Move.GetAttempt())
-	replicate := c.transport.Replicate
-	if operation.IsPoint {
-		replicate = c.transport.ReplicatePoint
-	}
-	receipts, err := replicate(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority)
+	options := checkpoint.PushOptions{IsRecoveryPoint: operation.IsPoint, MinimizesBytes: operation.MinimizesBytes}
+	receipts, err := c.transport.ReplicateWithOptions(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority, options)
 	var result core.Result
 	for _, receipt := range receipts {
 		if receipt.Err != nil {

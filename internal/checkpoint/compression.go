@@ -11,7 +11,8 @@ import (
 )
 
 // A stream compresses with the time that it would otherwise spend waiting for the link,
-// so compression never makes the CPU the bottleneck. See journal/fewer-bytes.md.
+// so compression never makes the CPU the bottleneck. A transfer that minimizes its bytes
+// always uses the filters. See journal/fewer-bytes.md and journal/deltas.md.
 const (
 	// framesPerDecision spans two windows of requests, which arrive in bursts.
 	framesPerDecision = 2 * requestWindow
@@ -21,6 +22,8 @@ const (
 	minWaitDivisor = 16
 	// writeTimePerByte is the part of a write that is encryption and copying, and not waiting.
 	writeTimePerByte = 2 * time.Nanosecond
+	// A stream begins to use the filters once the link leaves filterTimePerByte for their encoding.
+	filterTimePerByte = 6 * time.Nanosecond
 	// A frame is sent compressed if it has minCompressedBytes and shrinks by one part in minSavingDivisor.
 	minCompressedBytes = 1 << 10
 	minSavingDivisor   = 16
@@ -49,8 +52,9 @@ type compressor struct {
 	// The last frame was encoded at encodedAt.
 	encodedAt time.Time
 	period    compressionPeriod
-	// hasSpareTime is set if the last period left filterTimePerByte. skippedTrialCount frames follow a futile trial of the filters.
-	hasSpareTime      bool
+	// usesFilters is always set if minimizesBytes is.
+	usesFilters, minimizesBytes bool
+	// skippedTrialCount frames follow a futile trial of the filters.
 	skippedTrialCount int
 }
 
@@ -61,8 +65,8 @@ type compressionPeriod struct {
 	encodeTime, sendTime time.Duration
 }
 
-func newCompressor(now time.Time) *compressor {
-	return &compressor{encoding: frameS2Data, encodedAt: now}
+func newCompressor(now time.Time, minimizesBytes bool) *compressor {
+	return &compressor{encoding: frameS2Data, encodedAt: now, usesFilters: minimizesBytes, minimizesBytes: minimizesBytes}
 }
 
 // recordRequest records that the stream has sent its last frame, and has the next request at now.
@@ -70,7 +74,7 @@ func (c *compressor) recordRequest(now time.Time) {
 	c.period.sendTime += now.Sub(c.encodedAt)
 	if c.period.frameCount == framesPerDecision {
 		c.encoding = c.period.chooseEncoding(c.encoding)
-		c.hasSpareTime = c.period.hasSpareTime()
+		c.usesFilters = c.minimizesBytes || c.period.affordsFilters(c.usesFilters)
 		c.period = compressionPeriod{}
 	}
 }
@@ -90,10 +94,10 @@ func (p compressionPeriod) chooseEncoding(present frameType) frameType {
 	return frameS2Data
 }
 
-// hasSpareTime reports whether the link was the limit, and would remain so with filters.
-func (p compressionPeriod) hasSpareTime() bool {
+// affordsFilters reports whether the link was the limit with the filters, or would have been.
+func (p compressionPeriod) affordsFilters(usedFilters bool) bool {
 	waitTime := p.sendTime - time.Duration(p.sentBytes)*writeTimePerByte
-	return waitTime >= p.encodeTime/minWaitDivisor && waitTime+p.encodeTime > time.Duration(p.rawBytes)*filterTimePerByte
+	return waitTime >= p.encodeTime/minWaitDivisor && (usedFilters || waitTime+p.encodeTime > time.Duration(p.rawBytes)*filterTimePerByte)
 }
 
 // recordFrame records that rawBytes were encoded as sentBytes between startedAt and now.

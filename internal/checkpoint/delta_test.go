@@ -38,15 +38,45 @@ func TestScatteredWritesTravelAsDeltas(t *testing.T) {
 	}
 }
 
-func TestSenderWithoutBaseSendsWholeChunks(t *testing.T) {
-	origin, holder, source := startCell(t, "origin", nil), startCell(t, "holder", nil), createSource(t, 100_000)
+func TestSenderWithoutBaseSendsOnlyChangedBlocks(t *testing.T) {
+	const chunkSize, chunkCount = 64 << 10, 20
+	origin, holder, source := startCell(t, "origin", nil), startCell(t, "holder", nil), createSource(t, chunkCount*chunkSize-1000)
+	source.setCache(&fileCache{chunkSize: chunkSize})
 	captureState(t, holder.store, source, 1)
-	writeFileAt(t, filepath.Join(source.directory, "state"), 0, []byte("row"))
+	for index := range int64(chunkCount) {
+		writeFileAt(t, filepath.Join(source.directory, "state"), index*chunkSize+index*3000, []byte("row"))
+	}
 	version := captureState(t, origin.store, source, 2).Version
 
-	require.NoError(t, replicate(t, origin, version, holder)[0].Err)
+	receipt := replicate(t, origin, version, holder)[0]
 
+	if expected := int64(2 * chunkCount * deltaBlockSize); receipt.Err != nil || receipt.BytesReceived > expected {
+		t.Errorf("receipt = %+v, expected at most %d bytes", receipt, expected)
+	}
 	requireRestores(t, holder.store, version, source)
+}
+
+func TestEveryHopMinimizesBytesOfWeightsOnFastLink(t *testing.T) {
+	const weightCount = 1 << 20
+	origin, first, second, source := startCell(t, "origin", nil), startCell(t, "first", nil), startCell(t, "second", nil), createSource(t, 1)
+	random, weights := rand.New(rand.NewPCG(1, 2)), make([]float32, weightCount)
+	for index, step := range []struct{ deviation, maxRatio float64 }{{0.02, 0.88}, {0.00001, 0.62}} {
+		for weightIndex := range weights {
+			weights[weightIndex] += float32(step.deviation * random.NormFloat64())
+		}
+		writeFileAt(t, filepath.Join(source.directory, "state"), 0, require.Value(binary.Append(nil, binary.LittleEndian, weights)))
+		source.setCache(&fileCache{chunkSize: 128 << 10})
+		version := captureState(t, origin.store, source, uint64(index+1)).Version
+
+		receipts := require.Value(origin.ReplicateWithOptions(t.Context(), testObject, version, []Peer{first.peer, second.peer}, 0, PushOptions{MinimizesBytes: true}))
+
+		for _, receipt := range receipts {
+			if ratio := float64(receipt.BytesReceived) / (4 * weightCount); receipt.Err != nil || ratio > step.maxRatio {
+				t.Errorf("version %s: receipt = %+v with ratio %.3f, expected at most %g", version, receipt, ratio, step.maxRatio)
+			}
+		}
+		requireRestores(t, second.store, version, source)
+	}
 }
 
 func FuzzDecodeFilteredFrame(f *testing.F) {
@@ -55,7 +85,7 @@ func FuzzDecodeFilteredFrame(f *testing.F) {
 		raster = binary.LittleEndian.AppendUint16(raster, uint16(2000+900*math.Sin(float64(column)/811)+8*random.NormFloat64()))
 	}
 	batch := []chunk{{computeDigest(raster), len(raster)}}
-	payload := (&compressor{hasSpareTime: true}).filterFrame(raster, &deltaBatch{mask: []byte{0}}, &buffer{})[frameHeaderSize:]
+	payload := (&compressor{usesFilters: true}).filterFrame(raster, &deltaBatch{mask: []byte{0, 0}}, &buffer{})[frameHeaderSize:]
 	if data, err := decodeChunks(frameFilteredData, payload, batch, nil, &buffer{}); err != nil || !bytes.Equal(data, raster) || len(payload) > len(raster)*6/10 {
 		f.Fatalf("%d bytes decode to %d and %v, expected the original from at most 0.6 of its size", len(payload), len(data), err)
 	}

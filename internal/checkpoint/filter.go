@@ -2,66 +2,69 @@ package checkpoint
 
 import (
 	"errors"
-	"math"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
 
 // The payload of a frameFilteredData is:
 //
-//	stride (1 byte) | delta mask | one Zstandard frame for each of stride byte planes
+//	stride (1 byte) | deltaMask | one Zstandard frame for each of stride byte planes
 //
 // Plane i holds the bytes at offsets i, i+stride and so on, which groups the similar bytes of an array of numbers.
 const (
 	maxStride = 8
-	// A delta is sparse if at most one byte in sparseDivisor is not zero. It is then cheap enough for any link.
-	sparseDivisor = 8
-	// Other frames are filtered only while the link leaves filterTimePerByte for their encoding.
-	filterTimePerByte = 8 * time.Nanosecond
-	// Filters are compared on sampleBytes of a frame.
-	sampleBytes = 8 << 10
+	// Deltas are sparse if at most one byte in sparseDivisor is not zero. They are then cheap enough for any link.
+	sparseDivisor = 4
+	// Strides are compared on sampleBytes of a frame, in sampleRangeCount ranges.
+	sampleBytes      = 8 << 10
+	sampleRangeCount = 4
 )
 
 var planeEncoders = sync.Pool{New: func() any { return newZstdEncoder(zstd.WithAllLitEntropyCompression(true)) }}
 
-// filterFrame returns a prepared frameFilteredData for the chunks in plain, which aliases scratch, or nil if no filter pays.
+// filterFrame returns a prepared frameFilteredData for the chunks in plain, which aliases scratch, or nil if it would not pay.
 func (c *compressor) filterFrame(plain []byte, delta *deltaBatch, scratch *buffer) []byte {
-	stride, usesDelta := 1, delta.hasDelta && countNonZeroBytes(delta.data) <= len(plain)/sparseDivisor
-	if !usesDelta {
-		if c.skippedTrialCount--; !c.hasSpareTime || c.skippedTrialCount > 0 && !delta.hasDelta {
+	data, stride := plain, 1
+	if len(delta.data) > 0 {
+		data = delta.data
+	}
+	isSparse := len(delta.data) > 0 && countNonZeroBytes(data) <= len(data)/sparseDivisor
+	switch {
+	case c.usesFilters:
+		if c.skippedTrialCount--; c.skippedTrialCount > 0 && len(delta.data) == 0 {
 			return nil
 		}
-		if stride, usesDelta = chooseFilter(plain, delta, scratch); stride == 1 && !usesDelta {
-			c.skippedTrialCount = probePeriod
+		var isCompressible bool
+		if stride, isCompressible = chooseStride(data, scratch); !isCompressible && len(delta.data) == 0 {
+			c.skippedTrialCount = framesPerDecision
 			return nil
 		}
+	case !isSparse:
+		return nil
 	}
-	mask, data := make([]byte, len(delta.mask)), plain
-	if usesDelta {
-		mask, data = delta.mask, delta.data
-	}
-	scratch.data = appendPlanes(append(append(scratch.resize(frameHeaderSize), byte(stride)), mask...), data, stride)
+	scratch.data = appendPlanes(append(append(scratch.resize(frameHeaderSize), byte(stride)), delta.mask...), data, stride)
 	return scratch.data
 }
 
-// chooseFilter returns the filter that leaves the least of a sample. It prefers the simpler of two that are close.
-func chooseFilter(plain []byte, delta *deltaBatch, scratch *buffer) (bestStride int, usesDelta bool) {
-	candidates := [][]byte{plain}
-	if delta.hasDelta {
-		candidates = append(candidates, delta.data)
-	}
-	minBytes := math.MaxInt
-	for index, data := range candidates {
-		for stride := 1; stride <= maxStride; stride *= 2 {
-			scratch.data = appendPlanes(scratch.data[:0], data[:min(len(data), sampleBytes)], stride)
-			if len(scratch.data) < minBytes-minBytes/(2*minSavingDivisor) {
-				minBytes, bestStride, usesDelta = len(scratch.data), stride, index > 0
-			}
+// chooseStride returns the stride that leaves the least of a sample of data. It prefers the shorter of two that are close.
+func chooseStride(data []byte, scratch *buffer) (bestStride int, isCompressible bool) {
+	const rangeBytes = sampleBytes / sampleRangeCount
+	sample := make([]byte, 0, sampleBytes)
+	for offset := 0; offset < len(data) && len(sample) < sampleBytes; {
+		next := data[offset:min(offset+rangeBytes, len(data))]
+		offset += rangeBytes
+		if !isZero(next) { // The unchanged blocks of a delta shrink with any stride.
+			sample, offset = append(sample, next...), offset+len(data)/sampleBytes*rangeBytes
 		}
 	}
-	return bestStride, usesDelta
+	bestStride, minBytes := 1, len(sample)
+	for stride := 1; stride <= maxStride; stride *= 2 {
+		if scratch.data = appendPlanes(scratch.data[:0], sample, stride); len(scratch.data) < minBytes-minBytes/(2*minSavingDivisor) {
+			minBytes, bestStride = len(scratch.data), stride
+		}
+	}
+	return bestStride, minBytes <= len(sample)-len(sample)/minSavingDivisor
 }
 
 // appendPlanes appends the compressed byte planes of data to destination.
@@ -85,24 +88,42 @@ func appendPlanes(destination, data []byte, stride int) []byte {
 
 // decodeChunks returns the unverified chunks of batch from the payload of any data frame. They alias payload or scratch.
 func decodeChunks(kind frameType, payload []byte, batch []chunk, bases *deltaBases, scratch *buffer) ([]byte, error) {
-	size, headerSize := int(sumChunkSizes(batch)), 1+countMaskBytes(len(batch))
+	size, blockCount := int(sumChunkSizes(batch)), 0
 	if kind != frameFilteredData {
 		return decodePayload(kind, payload, size, scratch)
 	}
+	for _, c := range batch {
+		blockCount += countBlocks(c.size)
+	}
+	headerSize := 1 + countMaskBytes(blockCount)
 	if len(payload) < headerSize || payload[0] == 0 || payload[0] > maxStride {
 		return nil, errors.New("a filtered frame has no valid header")
 	}
-	shuffled := acquireBuffer()
-	defer shuffled.release()
-	planes, err := decodePayload(frameZstdData, payload[headerSize:], size, shuffled)
+	data, err := decodePlanes(payload[headerSize:], size, int(payload[0]), scratch)
 	if err != nil {
 		return nil, err
 	}
-	data, stride := scratch.resize(size), int(payload[0])
-	for planeIndex := range stride {
-		for offset := planeIndex; offset < size; offset += stride {
-			data[offset], planes = planes[0], planes[1:]
-		}
-	}
 	return data, bases.applyDeltas(batch, payload[1:headerSize], data)
+}
+
+// decodePlanes is the inverse of appendPlanes, for data of size bytes. The result aliases scratch.
+func decodePlanes(encoded []byte, size, stride int, scratch *buffer) ([]byte, error) {
+	if stride == 1 {
+		return decodePayload(frameZstdData, encoded, size, scratch)
+	}
+	shuffled := acquireBuffer()
+	defer shuffled.release()
+	planes, err := decodePayload(frameZstdData, encoded, size, shuffled)
+	if err != nil {
+		return nil, err
+	}
+	data := scratch.resize(size)
+	for planeIndex := range stride {
+		planeBytes := (size - planeIndex + stride - 1) / stride
+		for index, value := range planes[:planeBytes] {
+			data[index*stride+planeIndex] = value
+		}
+		planes = planes[planeBytes:]
+	}
+	return data, nil
 }

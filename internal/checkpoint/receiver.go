@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A request covers batchDuration at the receive rate, and requestWindow of them
+	// A request covers batchDuration at its stream's share of the receive rate, and requestWindow of them
 	// may be unanswered on a stream. Their product bounds the burst that a delayed
 	// sender can cause.
 	batchDuration = 10 * time.Millisecond
@@ -22,10 +22,10 @@ const (
 	// maxBatchChunks keeps a request for tiny files within one frame.
 	maxBatchChunks = 4096
 
-	// One core limits a stream to about 400 MB/s, and to less if it compresses, so a transfer that
-	// is large and may be fast gets parallel streams.
-	extraStreamCount          = 7
-	minParallelBytesPerSecond = 250e6
+	// One core limits a stream to about 400 MB/s, and to less if it compresses, so a large transfer
+	// gets a stream for each streamBytesPerSecond of the receive rate.
+	extraStreamCount     = 7
+	streamBytesPerSecond = 30e6
 	// A stream costs a handshake and its buffers, which is as much CPU time as a few megabytes do.
 	minStreamBytes = 16 << 20
 )
@@ -40,6 +40,8 @@ type receiver struct {
 	offer         *pb.Offer
 	inlineChunks  map[chunk][]byte
 	bases         *deltaBases
+	// streamCount is the number of streams that share the receive rate, or 0 for one.
+	streamCount int
 }
 
 // receiveVersion receives the version offered on main while forwarding it along
@@ -56,7 +58,7 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 	defer o.close()
 	w := o.newWriter(offered.State.Bytes + offered.Result.Bytes)
 	defer w.close()
-	w.isRecoveryPoint = r.isRecoveryPoint
+	w.isRecoveryPoint = r.options.IsRecoveryPoint
 	missing, err := w.findMissingChunks(main.ctx, listChunks(offered))
 	if err != nil {
 		return Snapshot{}, nil, err
@@ -167,15 +169,14 @@ func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error 
 	var extraStreams sync.WaitGroup
 	defer extraStreams.Wait()
 	defer cancel(nil) // also ends the attempts to open a stream
-	if byteCount := sumChunkSizes(chunks); byteCount >= 2*minStreamBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
-		for range min(extraStreamCount, int(byteCount/minStreamBytes)-1) {
-			extraStreams.Go(func() {
-				if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
-					pull(extra)
-					extra.finish(nil, context.Cause(ctx))
-				}
-			})
-		}
+	r.streamCount = int(min(1+extraStreamCount, float64(sumChunkSizes(chunks)/minStreamBytes), r.config.ReceiveLimiter.getRate()/streamBytesPerSecond))
+	for range r.streamCount - 1 {
+		extraStreams.Go(func() {
+			if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
+				pull(extra)
+				extra.finish(nil, context.Cause(ctx))
+			}
+		})
 	}
 	pull(main)
 	select {
@@ -231,23 +232,26 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 	return group.Wait()
 }
 
-// chooseBatchSize returns the number of bytes to request at once.
-func chooseBatchSize(limiter *Limiter) int {
-	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minBatchBytes), maxFrameBytes))
+// chooseBatchSize returns the number of bytes that each of streamCount streams requests at once.
+func chooseBatchSize(limiter *Limiter, streamCount int) int {
+	return int(min(max(limiter.getRate()*batchDuration.Seconds()/float64(streamCount), minBatchBytes), maxFrameBytes))
 }
 
 func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk, awaitedBytes *atomic.Int64) error {
 	for {
-		batch := queue.takeBatch(chooseBatchSize(r.config.ReceiveLimiter))
+		batch := queue.takeBatch(chooseBatchSize(r.config.ReceiveLimiter, max(1, r.streamCount)))
 		if len(batch) == 0 {
 			return nil
 		}
-		kind, request := r.bases.encodeRequest(batch)
+		request, err := r.bases.encodeRequest(batch)
+		if err != nil {
+			return err
+		}
 		if err := r.reserveBytes(ctx, sumChunkSizes(batch)); err != nil {
 			return err
 		}
 		awaitedBytes.Add(sumChunkSizes(batch))
-		if err := s.writeFrame(kind, request); err != nil {
+		if err := s.writeFrame(frameRequest, request); err != nil {
 			return err
 		}
 		select {

@@ -21,14 +21,11 @@ func TestRecoveryPointSkipsStoredChunksAndCheckpointReadsThem(t *testing.T) {
 		}
 	}
 	for sequence, isPoint := range []bool{true, true, false} {
-		version, replicateVersion := Version{1, uint64(sequence + 1)}, origin.Replicate
-		if isPoint {
-			replicateVersion = origin.ReplicatePoint
-		}
+		version := Version{1, uint64(sequence + 1)}
 		writeFileAt(t, filepath.Join(source.directory, "state"), 0, generateBytes(byte(sequence+2), minChunkSize))
 
 		require.Value(origin.store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: version, State: source, Metadata: []byte("label"), IsRecoveryPoint: isPoint}))
-		require.NoError(t, require.Value(replicateVersion(t.Context(), testObject, version, []Peer{partner.peer}, 0))[0].Err)
+		require.NoError(t, require.Value(origin.ReplicateWithOptions(t.Context(), testObject, version, []Peer{partner.peer}, 0, PushOptions{IsRecoveryPoint: isPoint}))[0].Err)
 
 		for index := range readBytes {
 			byteCount := readBytes[index].Swap(0)

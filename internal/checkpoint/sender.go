@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
@@ -156,7 +158,7 @@ func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 // reading while it waits for the limiter, so that it notices
 // a failed receiver at once. addStream may be nil.
 func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.Receipt, error) {
-	requests := make(chan chunkRequest, requestWindow)
+	requests := make(chan *pb.ChunkRequest, requestWindow)
 	ctx, stopAnswering := context.WithCancel(c.ctx)
 	var answering sync.WaitGroup
 	answering.Go(func() {
@@ -180,19 +182,16 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 	return receipts, err
 }
 
-func readRequests(c *stream, requests chan<- chunkRequest, addStream func(token string)) ([]*pb.Receipt, error) {
+func readRequests(c *stream, requests chan<- *pb.ChunkRequest, addStream func(token string)) ([]*pb.Receipt, error) {
 	for addedCount := 0; ; {
 		kind, payload, err := c.readFrame(c.ctx)
-		switch {
+		switch request := (&pb.ChunkRequest{}); {
 		case err != nil:
 			return nil, err
 		case kind == frameOutcome:
 			return c.decodeOutcome(payload)
-		case kind == frameRequest && len(payload)%digestSize == 0 && len(requests) < cap(requests):
-			requests <- chunkRequest{digests: slices.Clone(payload)}
-		case kind == frameDeltaRequest && len(payload)%(2*digestSize) == 0 && len(requests) < cap(requests):
-			payload = slices.Clone(payload)
-			requests <- chunkRequest{payload[:len(payload)/2], payload[len(payload)/2:]}
+		case kind == frameRequest && proto.Unmarshal(payload, request) == nil && len(request.Digests)%digestSize == 0 && len(requests) < cap(requests):
+			requests <- request
 		case kind == frameAddStream && addStream != nil && addedCount < extraStreamCount:
 			addedCount++
 			addStream(string(payload))
@@ -204,14 +203,14 @@ func readRequests(c *stream, requests chan<- chunkRequest, addStream func(token 
 
 // answerRequests returns an error only if it cannot assemble an answer. The
 // stream's reader reports the failures of the connection.
-func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan chunkRequest) error {
+func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan *pb.ChunkRequest) error {
 	scratch, compressed := acquireBuffer(), acquireBuffer()
 	defer scratch.release()
 	defer compressed.release()
-	compression := newCompressor(time.Now())
+	compression := newCompressor(time.Now(), s.options.MinimizesBytes)
 	var delta deltaBatch
 	for {
-		var request chunkRequest
+		var request *pb.ChunkRequest
 		select {
 		case request = <-requests:
 		case <-ctx.Done():
@@ -219,18 +218,19 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 		}
 		compression.recordRequest(time.Now())
 		frame := scratch.resize(frameHeaderSize)
-		delta.reset(len(request.digests) / digestSize)
-		for index := range len(request.digests) / digestSize {
+		var chunks []chunk
+		for digest := range slices.Chunk(request.Digests, digestSize) {
 			var err error
 			start := len(frame)
-			if frame, err = s.appendChunk(ctx, frame, Digest(request.digests[index*digestSize:])); err != nil {
+			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
 				return err
 			}
 			if len(frame) > frameHeaderSize+maxFrameBytes {
 				return c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
 			}
-			delta.addChunk(s.object, request, index, frame[start:])
+			chunks = append(chunks, chunk{Digest(digest), len(frame) - start})
 		}
+		delta.computeDeltas(s.object, request, chunks, frame[frameHeaderSize:])
 		scratch.data = frame
 		kind, frame := compression.encodeFrame(frame, &delta, compressed)
 		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(kind, frame) != nil {

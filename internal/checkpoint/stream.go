@@ -21,7 +21,7 @@ type frameType byte
 const (
 	frameHello        frameType = iota + 1 // dialer: a Hello
 	frameOffer                             // sender: an Offer
-	frameRequest                           // receiver: concatenated digests
+	frameRequest                           // receiver: a ChunkRequest
 	frameData                              // sender: the chunks of the oldest unanswered request
 	frameAddStream                         // receiver of a push: a join token
 	frameOutcome                           // either side: an Outcome
@@ -33,7 +33,6 @@ const (
 	frameS2Data                            // sender: frameData as an S2 block
 	frameZstdData                          // sender: frameData as a Zstandard frame
 	frameChecksum                          // holder: the CRC-32 of the next frameData, in the answer to a Query
-	frameDeltaRequest                      // receiver: frameRequest, then the digest of a base for each chunk
 	frameFilteredData                      // sender: frameData as deltas or byte planes
 )
 

@@ -140,8 +140,15 @@ type transfer struct {
 	id      ObjectID
 	version Version
 	rank    rank
-	// isRecoveryPoint is as in pb.Hello.
-	isRecoveryPoint bool
+	options PushOptions
+}
+
+// PushOptions apply to every hop of a replication.
+type PushOptions struct {
+	// IsRecoveryPoint limits the receipts for a large version to the chunks that each peer lacked.
+	IsRecoveryPoint bool
+	// MinimizesBytes selects the strongest encoding, even if the link then waits for the CPU.
+	MinimizesBytes bool
 }
 
 func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority) transfer {
@@ -151,7 +158,8 @@ func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority)
 func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 	return &pb.Hello{
 		ProtocolVersion: protocolVersion, Operation: operation, Object: uint64(t.id),
-		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority), IsRecoveryPoint: t.isRecoveryPoint,
+		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority),
+		IsRecoveryPoint: t.options.IsRecoveryPoint, MinimizesBytes: t.options.MinimizesBytes,
 	}
 }
 
@@ -185,23 +193,18 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer) (net.Conn, error) {
 // peer that fails is skipped. Replicate returns one receipt per peer, in order.
 // It returns an error only if ctx ends or the local copy cannot be read.
 func (t *Transport) Replicate(ctx context.Context, id ObjectID, version Version, chain []Peer, priority Priority) ([]Receipt, error) {
-	return t.newTransfer(id, version, priority).replicateVersion(ctx, chain)
+	return t.ReplicateWithOptions(ctx, id, version, chain, priority, PushOptions{})
 }
 
-// ReplicatePoint is Replicate for a recovery point: the receipts for a large version cover only the chunks that each peer lacked.
-func (t *Transport) ReplicatePoint(ctx context.Context, id ObjectID, version Version, chain []Peer, priority Priority) ([]Receipt, error) {
-	point := t.newTransfer(id, version, priority)
-	point.isRecoveryPoint = true
-	return point.replicateVersion(ctx, chain)
-}
-
-func (t transfer) replicateVersion(ctx context.Context, chain []Peer) ([]Receipt, error) {
-	o, stored, err := t.config.Store.openVersion(t.id, t.version)
+// ReplicateWithOptions is Replicate with other than the default options.
+func (t *Transport) ReplicateWithOptions(ctx context.Context, id ObjectID, version Version, chain []Peer, priority Priority, options PushOptions) ([]Receipt, error) {
+	o, stored, err := t.config.Store.openVersion(id, version)
 	if err != nil {
 		return nil, err
 	}
 	defer o.close()
-	s := t.newSender(o, stored)
+	s := t.newTransfer(id, version, priority).newSender(o, stored)
+	s.options = options
 	if err := s.inlineChunks(stored); err != nil {
 		return nil, err
 	}
@@ -269,7 +272,7 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 
 func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 	accepted := t.newTransfer(ObjectID(hello.Object), Version{hello.Epoch, hello.Sequence}, Priority(hello.Priority))
-	accepted.isRecoveryPoint = hello.IsRecoveryPoint
+	accepted.options = PushOptions{IsRecoveryPoint: hello.IsRecoveryPoint, MinimizesBytes: hello.MinimizesBytes}
 	switch {
 	case hello.ProtocolVersion != protocolVersion:
 		return s.refuse(fmt.Errorf("protocol_version=%d, expected %d", hello.ProtocolVersion, protocolVersion))

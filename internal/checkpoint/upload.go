@@ -165,7 +165,7 @@ func (t transfer) stagePart(s *stream, upload *pb.Upload, file *os.File) (int64,
 	}
 	limiter := t.config.ReceiveLimiter
 	for end := size + upload.PartSize; size < end; {
-		credit := int(min(end-size, int64(chooseBatchSize(limiter))))
+		credit := int(min(end-size, int64(chooseBatchSize(limiter, 1))))
 		if err := t.reserveBytes(s.ctx, int64(credit)); err != nil {
 			return size, err
 		}

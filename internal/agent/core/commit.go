@@ -265,7 +265,10 @@ func (c *Cell) startReplication(j *job) {
 	pending.replicationStartedAt = c.now
 	j.wakeBy(pending.probeAt)
 	c.limitHandoff(j)
-	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain, IsPoint: pending.level != levelAcknowledged})
+	c.startJobOperation(j, &Operation{
+		Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain,
+		IsPoint: pending.level != levelAcknowledged, MinimizesBytes: pending.purpose == PurposePeriodic && j.takesPoints(),
+	})
 }
 
 // getProbeInterval is short if a job or a result waits for the commit.

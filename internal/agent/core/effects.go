@@ -130,6 +130,8 @@ type Operation struct {
 	IsFinal bool
 	// IsPoint tells that Content is a recovery point. A fetch then deletes nothing, and a capture or a replication verifies only new chunks.
 	IsPoint bool
+	// MinimizesBytes tells a replication that bandwidth has a price, and that no job waits for it.
+	MinimizesBytes bool
 	// Retained, if set, is an older version that a check does not delete.
 	Retained *ledgerpb.Content
 	// KeepsVersions forbids a check or a fetch to delete anything.

@@ -608,8 +608,10 @@ type Hello struct {
 	IsImage bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
 	// For a push: the receipts are for a recovery point, and need cover only the chunks that it adds.
 	IsRecoveryPoint bool `protobuf:"varint,480,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a push: bandwidth is worth more than time, so each hop uses its strongest encoding.
+	MinimizesBytes bool `protobuf:"varint,481,opt,name=minimizes_bytes,json=minimizesBytes,proto3" json:"minimizes_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -722,6 +724,13 @@ func (x *Hello) GetIsImage() bool {
 func (x *Hello) GetIsRecoveryPoint() bool {
 	if x != nil {
 		return x.IsRecoveryPoint
+	}
+	return false
+}
+
+func (x *Hello) GetMinimizesBytes() bool {
+	if x != nil {
+		return x.MinimizesBytes
 	}
 	return false
 }
@@ -840,6 +849,123 @@ func (x *Offer) GetInlineChunks() [][]byte {
 	return nil
 }
 
+// ChunkRequest asks for one data frame.
+type ChunkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One 32-byte digest for each chunk, or for each piece of the record.
+	Digests []byte `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	// In ascending order of chunk_index.
+	Bases         []*DeltaBase `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkRequest) Reset() {
+	*x = ChunkRequest{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkRequest) ProtoMessage() {}
+
+func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
+func (*ChunkRequest) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChunkRequest) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ChunkRequest) GetBases() []*DeltaBase {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+// DeltaBase is a chunk that the receiver stores, and that may resemble a requested one.
+type DeltaBase struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ChunkIndex uint32                 `protobuf:"varint,1,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// One for each block of 4 KiB, up to the size of the requested chunk.
+	BlockHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=block_hashes,json=blockHashes,proto3" json:"block_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeltaBase) Reset() {
+	*x = DeltaBase{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeltaBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeltaBase) ProtoMessage() {}
+
+func (x *DeltaBase) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeltaBase.ProtoReflect.Descriptor instead.
+func (*DeltaBase) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeltaBase) GetChunkIndex() uint32 {
+	if x != nil {
+		return x.ChunkIndex
+	}
+	return 0
+}
+
+func (x *DeltaBase) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *DeltaBase) GetBlockHashes() []uint64 {
+	if x != nil {
+		return x.BlockHashes
+	}
+	return nil
+}
+
 // Query is one request of a reader: a listing if path is empty, else a file.
 // Data frames and a Reply answer it.
 type Query struct {
@@ -856,7 +982,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +994,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1007,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Query) GetPath() []byte {
@@ -923,7 +1049,7 @@ type FileList struct {
 
 func (x *FileList) Reset() {
 	*x = FileList{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1061,7 @@ func (x *FileList) String() string {
 func (*FileList) ProtoMessage() {}
 
 func (x *FileList) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1074,7 @@ func (x *FileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileList.ProtoReflect.Descriptor instead.
 func (*FileList) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{8}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileList) GetFiles() []*Entry {
@@ -986,7 +1112,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1124,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1137,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{9}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reply) GetFailure() *Failure {
@@ -1083,7 +1209,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1221,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1234,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{10}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Upload) GetSize() int64 {
@@ -1151,7 +1277,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1289,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1302,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{11}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetFailure() *Failure {
@@ -1204,7 +1330,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1342,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1355,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{12}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetGrant() uint64 {
@@ -1263,7 +1389,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1401,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1414,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{13}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failure) GetCode() FailureCode {
@@ -1347,7 +1473,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xbd\x03\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xe7\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1363,7 +1489,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"capability\x12-\n" +
 	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x12\x19\n" +
 	"\bis_image\x18\x1f \x01(\bR\aisImage\x12+\n" +
-	"\x11is_recovery_point\x18\xe0\x03 \x01(\bR\x0fisRecoveryPointJ\x04\b\t\x10\n" +
+	"\x11is_recovery_point\x18\xe0\x03 \x01(\bR\x0fisRecoveryPoint\x12(\n" +
+	"\x0fminimizes_bytes\x18\xe1\x03 \x01(\bR\x0eminimizesBytesJ\x04\b\t\x10\n" +
 	"\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1372,7 +1499,15 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
 	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
-	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"\x98\x01\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"[\n" +
+	"\fChunkRequest\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x121\n" +
+	"\x05bases\x18\x02 \x03(\v2\x1b.umbra.checkpoint.DeltaBaseR\x05bases\"g\n" +
+	"\tDeltaBase\x12\x1f\n" +
+	"\vchunk_index\x18\x01 \x01(\rR\n" +
+	"chunkIndex\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
+	"\fblock_hashes\x18\x03 \x03(\x06R\vblockHashes\"\x98\x01\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12%\n" +
@@ -1447,7 +1582,7 @@ func file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP() []byte {
 }
 
 var file_checkpoint_checkpointpb_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_checkpoint_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_checkpoint_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_checkpoint_checkpointpb_checkpoint_proto_goTypes = []any{
 	(EntryKind)(0),       // 0: umbra.checkpoint.EntryKind
 	(Operation)(0),       // 1: umbra.checkpoint.Operation
@@ -1459,13 +1594,15 @@ var file_checkpoint_checkpointpb_checkpoint_proto_goTypes = []any{
 	(*Hello)(nil),        // 7: umbra.checkpoint.Hello
 	(*Peer)(nil),         // 8: umbra.checkpoint.Peer
 	(*Offer)(nil),        // 9: umbra.checkpoint.Offer
-	(*Query)(nil),        // 10: umbra.checkpoint.Query
-	(*FileList)(nil),     // 11: umbra.checkpoint.FileList
-	(*Reply)(nil),        // 12: umbra.checkpoint.Reply
-	(*Upload)(nil),       // 13: umbra.checkpoint.Upload
-	(*Outcome)(nil),      // 14: umbra.checkpoint.Outcome
-	(*Receipt)(nil),      // 15: umbra.checkpoint.Receipt
-	(*Failure)(nil),      // 16: umbra.checkpoint.Failure
+	(*ChunkRequest)(nil), // 10: umbra.checkpoint.ChunkRequest
+	(*DeltaBase)(nil),    // 11: umbra.checkpoint.DeltaBase
+	(*Query)(nil),        // 12: umbra.checkpoint.Query
+	(*FileList)(nil),     // 13: umbra.checkpoint.FileList
+	(*Reply)(nil),        // 14: umbra.checkpoint.Reply
+	(*Upload)(nil),       // 15: umbra.checkpoint.Upload
+	(*Outcome)(nil),      // 16: umbra.checkpoint.Outcome
+	(*Receipt)(nil),      // 17: umbra.checkpoint.Receipt
+	(*Failure)(nil),      // 18: umbra.checkpoint.Failure
 }
 var file_checkpoint_checkpointpb_checkpoint_proto_depIdxs = []int32{
 	4,  // 0: umbra.checkpoint.Manifest.entries:type_name -> umbra.checkpoint.Entry
@@ -1474,19 +1611,20 @@ var file_checkpoint_checkpointpb_checkpoint_proto_depIdxs = []int32{
 	6,  // 3: umbra.checkpoint.RecordHeader.result:type_name -> umbra.checkpoint.TreeHeader
 	1,  // 4: umbra.checkpoint.Hello.operation:type_name -> umbra.checkpoint.Operation
 	8,  // 5: umbra.checkpoint.Hello.chain:type_name -> umbra.checkpoint.Peer
-	4,  // 6: umbra.checkpoint.FileList.files:type_name -> umbra.checkpoint.Entry
-	16, // 7: umbra.checkpoint.Reply.failure:type_name -> umbra.checkpoint.Failure
-	6,  // 8: umbra.checkpoint.Reply.tree:type_name -> umbra.checkpoint.TreeHeader
-	15, // 9: umbra.checkpoint.Reply.receipts:type_name -> umbra.checkpoint.Receipt
-	16, // 10: umbra.checkpoint.Outcome.failure:type_name -> umbra.checkpoint.Failure
-	15, // 11: umbra.checkpoint.Outcome.receipts:type_name -> umbra.checkpoint.Receipt
-	16, // 12: umbra.checkpoint.Receipt.failure:type_name -> umbra.checkpoint.Failure
-	2,  // 13: umbra.checkpoint.Failure.code:type_name -> umbra.checkpoint.FailureCode
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 6: umbra.checkpoint.ChunkRequest.bases:type_name -> umbra.checkpoint.DeltaBase
+	4,  // 7: umbra.checkpoint.FileList.files:type_name -> umbra.checkpoint.Entry
+	18, // 8: umbra.checkpoint.Reply.failure:type_name -> umbra.checkpoint.Failure
+	6,  // 9: umbra.checkpoint.Reply.tree:type_name -> umbra.checkpoint.TreeHeader
+	17, // 10: umbra.checkpoint.Reply.receipts:type_name -> umbra.checkpoint.Receipt
+	18, // 11: umbra.checkpoint.Outcome.failure:type_name -> umbra.checkpoint.Failure
+	17, // 12: umbra.checkpoint.Outcome.receipts:type_name -> umbra.checkpoint.Receipt
+	18, // 13: umbra.checkpoint.Receipt.failure:type_name -> umbra.checkpoint.Failure
+	2,  // 14: umbra.checkpoint.Failure.code:type_name -> umbra.checkpoint.FailureCode
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_checkpoint_checkpointpb_checkpoint_proto_init() }
@@ -1501,7 +1639,7 @@ func file_checkpoint_checkpointpb_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoint_checkpointpb_checkpoint_proto_rawDesc), len(file_checkpoint_checkpointpb_checkpoint_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
