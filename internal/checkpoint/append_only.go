@@ -23,11 +23,6 @@ type AppendOnlyDirectory struct {
 	files map[string]fileContent
 }
 
-type fileContent struct {
-	size    int64
-	extents []extent
-}
-
 // ReadAppendOnlyDirectory returns the named directory as version has it. The zero Version has no files.
 func (s *Store) ReadAppendOnlyDirectory(id ObjectID, version Version, name string) (*AppendOnlyDirectory, error) {
 	d := &AppendOnlyDirectory{name: name}
@@ -57,7 +52,7 @@ func (d *AppendOnlyDirectory) indexFiles(m *manifest) map[string]fileContent {
 	for _, e := range m.getEntries() {
 		path, isBelow := d.getRelativePath(e)
 		if file := resolveFile(e); isBelow && file != nil {
-			files[path] = fileContent{file.size, file.extents}
+			files[path] = file.fileContent
 		}
 	}
 	return files
@@ -108,7 +103,7 @@ func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captur
 			return nil, err
 		}
 		hasher := blake3.New(len(Digest{}), nil)
-		if err := tree.copyFile(ctx, &entry{size: files[path].size, extents: files[path].extents}, 0, hasher); err != nil {
+		if err := tree.copyFile(ctx, &entry{fileContent: files[path]}, 0, hasher); err != nil {
 			return nil, err
 		}
 		if actual := hex.EncodeToString(hasher.Sum(nil)); actual != expected {
@@ -120,7 +115,7 @@ func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captur
 
 // compareFile reports whether two files of one size have the same content. It reads only the chunks of stored.
 func (t *storedTree) compareFile(ctx context.Context, stored, expected fileContent) (isEqual bool, err error) {
-	file, extents := &entry{size: stored.size, extents: stored.extents}, expected.extents
+	file, extents := &entry{fileContent: stored}, expected.extents
 	var chunkData []byte
 	for offset := int64(0); offset < file.size; {
 		data, err := t.readRange(file, offset)

@@ -179,7 +179,7 @@ func captureIntoCache(t *testing.T, store *Store, source *Source) {
 	source.racyWindow, source.maxUncachedFileCount = 20*time.Millisecond, 0
 	time.Sleep(2 * source.racyWindow)
 	captureState(t, store, source, 1)
-	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 1 {
+	if cachedCount := len(source.getCache().unchangedFiles); cachedCount != 1 {
 		t.Fatalf("cache has %d files, expected 1", cachedCount)
 	}
 }
@@ -212,7 +212,7 @@ func TestCaptureDoesNotCacheRecentlyChangedFile(t *testing.T) {
 	source := createSource(t, 1000)
 	source.racyWindow, source.maxUncachedFileCount = time.Hour, 0
 	captureState(t, NewStore(t.TempDir()), source, 1)
-	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 0 {
+	if cachedCount := len(source.getCache().unchangedFiles); cachedCount != 0 {
 		t.Errorf("cache has %d files, expected 0", cachedCount)
 	}
 }

@@ -48,11 +48,11 @@ type treeCapture struct {
 	removedFiles sync.Map
 }
 
-// capturedSegment is up to segmentSize bytes of a file.
+// capturedSegment is a range of a file between two boundaries of its grid.
 type capturedSegment struct {
-	file    *scannedEntry
-	start   int64
-	extents []extent
+	file       *scannedEntry
+	start, end int64
+	extents    []extent
 }
 
 func (o *object) planCapture(ctx context.Context, source *Source, tree *filetree.Tree, kind TreeKind) (*treeCapture, error) {
@@ -61,14 +61,16 @@ func (o *object) planCapture(ctx context.Context, source *Source, tree *filetree
 		return nil, err
 	}
 	t := &treeCapture{scan: scanned, kind: kind, source: source, cache: source.getCache()}
-	previousSize := t.cache.chunkSize
-	if previousSize == 0 {
-		previousSize = o.findLatestChunkSize(kind)
+	if t.cache.chunkSize == 0 {
+		t.cache = o.describeLatestTree(kind)
 	}
-	t.chunkSize = chooseChunkSize(scanned.dataBytes, previousSize)
+	t.chunkSize = chooseChunkSize(scanned.dataBytes, t.cache.chunkSize)
 	t.splitsChunks = !source.isDense && (scanned.totalBytes-scanned.dataBytes)*holeDivisor > scanned.dataBytes
 	if scanned.dataBytes > maxAlwaysCheckedBytes {
 		t.digests = source.digests
+	}
+	if err := t.alignFiles(ctx, o); err != nil {
+		return nil, err
 	}
 	for _, e := range t.entries {
 		if err := t.planSegments(e); err != nil {
@@ -88,8 +90,8 @@ func (o *object) planCapture(ctx context.Context, source *Source, tree *filetree
 // planSegments adds the segments of e, except those that are known to be holes.
 func (t *treeCapture) planSegments(e *scannedEntry) error {
 	if !e.isSparse || e.size <= segmentSize {
-		for start := int64(0); start < e.size; start += segmentSize {
-			t.segments = append(t.segments, capturedSegment{file: e, start: start})
+		for start := int64(0); start < e.size; {
+			start = t.addSegment(e, start)
 		}
 		return nil
 	}
@@ -98,16 +100,24 @@ func (t *treeCapture) planSegments(e *scannedEntry) error {
 		return err
 	}
 	defer file.Close()
-	for start := int64(0); start < e.size; start += segmentSize {
+	for start := int64(0); start < e.size; {
 		dataOffset, err := findData(file, start)
 		if err != nil || dataOffset >= e.size {
 			return err
 		}
-		start = dataOffset / segmentSize * segmentSize
-		t.segments = append(t.segments, capturedSegment{file: e, start: start})
+		start = t.addSegment(e, t.getGrid(e).findChunkStart(dataOffset))
 	}
 	return nil
 }
+
+// addSegment adds the segment of e at start, and returns its end.
+func (t *treeCapture) addSegment(e *scannedEntry, start int64) (end int64) {
+	end = min(e.size, t.getGrid(e).findChunkStart(start+segmentSize))
+	t.segments = append(t.segments, capturedSegment{file: e, start: start, end: end})
+	return end
+}
+
+func (t *treeCapture) getGrid(e *scannedEntry) grid { return grid{t.chunkSize, e.anchors} }
 
 // findData returns the first offset from start that is not in a hole, or MaxTreeBytes if there is none.
 func findData(file *os.File, start int64) (int64, error) {
@@ -118,18 +128,18 @@ func findData(file *os.File, start int64) (int64, error) {
 	return offset, err
 }
 
-// findLatestChunkSize returns the chunk size of the newest version's tree, or 0.
-// It is only a hint, so errors are ignored.
-func (o *object) findLatestChunkSize(kind TreeKind) int64 {
+// describeLatestTree returns the chunk size and the aligned files of the newest version's tree.
+// They are only a hint, so errors are ignored.
+func (o *object) describeLatestTree(kind TreeKind) *fileCache {
 	versions, _ := o.store.listVersions(o.id)
 	for _, version := range slices.Backward(versions) {
 		if stored, err := o.store.readRecord(o.id, version); err == nil && stored.manifests[kind] != nil {
-			return stored.manifests[kind].chunkSize
+			return &fileCache{chunkSize: stored.manifests[kind].chunkSize, alignedFiles: stored.manifests[kind].indexAlignedFiles()}
 		} else if err == nil {
 			break
 		}
 	}
-	return 0
+	return &fileCache{}
 }
 
 func (t *treeCapture) isCacheable(file *scannedEntry) bool {
@@ -205,10 +215,10 @@ func (t *treeCapture) captureFiles(ctx context.Context) (*manifest, error) {
 		return nil, err
 	}
 	captured := t.newManifest()
-	cache := &fileCache{chunkSize: t.chunkSize, chunkDigests: map[fingerprint][]extent{}}
+	cache := &fileCache{chunkSize: t.chunkSize, unchangedFiles: map[fingerprint]fileContent{}, alignedFiles: captured.indexAlignedFiles()}
 	for _, e := range t.entries {
 		if len(e.extents) > 0 && t.isCacheable(e) && !t.isRemoved(&e.entry) {
-			cache.chunkDigests[e.fingerprint] = e.extents
+			cache.unchangedFiles[e.fingerprint] = e.fileContent
 		}
 	}
 	t.source.setCache(cache)
@@ -235,11 +245,11 @@ func (t *treeCapture) newManifest() *manifest {
 // reuseSegment takes a segment's extents from the cache, if the file is
 // unchanged and the object still has the chunks.
 func (t *treeCapture) reuseSegment(part *capturedSegment, scratch *buffer) bool {
-	cached := t.cache.chunkDigests[part.file.fingerprint]
-	if cached == nil || t.cache.chunkSize != t.chunkSize {
+	unchanged, isUnchanged := t.cache.unchangedFiles[part.file.fingerprint]
+	if !isUnchanged || t.cache.chunkSize != t.chunkSize || !slices.Equal(unchanged.anchors, part.file.anchors) {
 		return false
 	}
-	cached = selectSegment(cached, part.start)
+	cached := selectExtents(unchanged.extents, part.start, part.end)
 	for _, stored := range cached {
 		if !t.writer.hasChunk(stored.chunk, scratch) {
 			return false
@@ -287,17 +297,17 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 		return err
 	}
 	defer file.Close()
-	end := min(part.start+segmentSize, part.file.size)
+	fileGrid, end := t.getGrid(part.file), part.end
 	if t.isCacheable(part.file) {
 		waitForWrites(file)
 	}
 	offset, err := findData(file, part.start)
 	if err == nil && offset < end && t.isCacheable(part.file) {
-		err = writeBackRange(file, part.start, segmentSize)
+		err = writeBackRange(file, part.start, end-part.start)
 	}
 	for err == nil && offset < end {
-		offset = offset / t.chunkSize * t.chunkSize
-		block := scratch.resize(int(min(max(blockBytes, t.chunkSize), end-offset)))
+		offset = fileGrid.findChunkStart(offset)
+		block := scratch.resize(int(min(fileGrid.findChunkStart(offset+max(blockBytes, t.chunkSize)), end) - offset))
 		cpulimit.Process.Wait(len(block))
 		readCount, readErr := file.ReadAt(block, offset)
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
@@ -315,10 +325,11 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 
 // storeBlock adds the extents of block, which is at offset and which it overwrites, to part, and stores their new chunks.
 func (t *treeCapture) storeBlock(part *capturedSegment, block []byte, offset int64) error {
-	firstIndex, chunkOffset := len(part.extents), offset
-	for data := range slices.Chunk(block, int(t.chunkSize)) {
-		part.extents = t.appendExtents(part.extents, data, chunkOffset, part.file.isSparse && t.splitsChunks)
-		chunkOffset += t.chunkSize
+	firstIndex, blockEnd := len(part.extents), offset+int64(len(block))
+	for start := offset; start < blockEnd; {
+		_, end := t.getGrid(part.file).findChunk(start)
+		part.extents = t.appendExtents(part.extents, block[start-offset:min(end, blockEnd)-offset], start, part.file.isSparse && t.splitsChunks)
+		start = end
 	}
 	extents := part.extents[firstIndex:]
 	if err := t.countExtents(extents); err != nil {

@@ -54,8 +54,8 @@ type compressor struct {
 	period    compressionPeriod
 	// usesFilters is always set if minimizesBytes is.
 	usesFilters, minimizesBytes bool
-	// skippedTrialCount frames follow a futile trial of the filters.
-	skippedTrialCount int
+	// filter is the result of the last trial.
+	filter filter
 }
 
 // compressionPeriod sums the frames since the last choice of the encoding.
@@ -65,8 +65,10 @@ type compressionPeriod struct {
 	encodeTime, sendTime time.Duration
 }
 
-func newCompressor(now time.Time, minimizesBytes bool) *compressor {
-	return &compressor{encoding: frameS2Data, encodedAt: now, usesFilters: minimizesBytes, minimizesBytes: minimizesBytes}
+// newCompressor returns the compressor of a stream that may send at most maxBytesPerSecond.
+func newCompressor(now time.Time, maxBytesPerSecond float64, minimizesBytes bool) *compressor {
+	usesFilters := minimizesBytes || maxBytesPerSecond*filterTimePerByte.Seconds() < 1
+	return &compressor{encoding: frameS2Data, encodedAt: now, usesFilters: usesFilters, minimizesBytes: minimizesBytes}
 }
 
 // recordRequest records that the stream has sent its last frame, and has the next request at now.

@@ -59,7 +59,7 @@ func TestCompressorKeepsLinkBusyAndChoosesStrongestAffordableEncoding(t *testing
 	coders := map[frameType]struct{ rate, ratio float64 }{frameData: {1e12, 1}, frameS2Data: {475e6, 0.48}, frameZstdData: {126e6, 0.36}}
 	for _, test := range []struct{ linkRate, minSpeedup float64 }{{1e6, 2.7}, {30e6, 2.7}, {100e6, 2}, {200e6, 1.2}, {450e6, 0.95}, {5e9, 0.95}} {
 		now := time.Unix(0, 0)
-		c := newCompressor(now, false)
+		c := newCompressor(now, test.linkRate, false)
 		for range frameCount {
 			c.recordRequest(now)
 			coder := coders[c.encoding]

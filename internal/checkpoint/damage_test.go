@@ -108,7 +108,7 @@ type requestCorruptingConn struct{ net.Conn }
 func (c requestCorruptingConn) Write(frame []byte) (int, error) {
 	if frameType(frame[0]) == frameRequest {
 		frame = bytes.Clone(frame)
-		frame[frameHeaderSize]++
+		frame[len(frame)-1]++
 	}
 	return c.Conn.Write(frame)
 }

@@ -86,8 +86,8 @@ func FuzzDecodeFilteredFrame(f *testing.F) {
 	}
 	batch := []chunk{{computeDigest(raster), len(raster)}}
 	payload := (&compressor{usesFilters: true}).filterFrame(raster, &deltaBatch{mask: []byte{0, 0}}, &buffer{})[frameHeaderSize:]
-	if data, err := decodeChunks(frameFilteredData, payload, batch, nil, &buffer{}); err != nil || !bytes.Equal(data, raster) || len(payload) > len(raster)*6/10 {
-		f.Fatalf("%d bytes decode to %d and %v, expected the original from at most 0.6 of its size", len(payload), len(data), err)
+	if data, err := decodeChunks(frameFilteredData, payload, batch, nil, &buffer{}); err != nil || !bytes.Equal(data, raster) || len(payload) > len(raster)*4/10 {
+		f.Fatalf("%d bytes decode to %d and %v, expected the original from at most 0.4 of its size", len(payload), len(data), err)
 	}
 	for _, seed := range [][]byte{payload, payload[:100], append([]byte{2, 1}, payload[2:]...), {0, 0}, {}} {
 		f.Add(seed)

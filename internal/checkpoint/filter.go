@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -9,81 +10,105 @@ import (
 
 // The payload of a frameFilteredData is:
 //
-//	stride (1 byte) | deltaMask | one Zstandard frame for each of stride byte planes
+//	stride and subtractsPreviousFlag (1 byte) | deltaMask | one Zstandard frame for each of stride byte planes
 //
 // Plane i holds the bytes at offsets i, i+stride and so on, which groups the similar bytes of an array of numbers.
 const (
-	maxStride = 8
+	maxStride             = 8
+	subtractsPreviousFlag = 0x80
 	// Deltas are sparse if at most one byte in sparseDivisor is not zero. They are then cheap enough for any link.
 	sparseDivisor = 4
-	// Strides are compared on sampleBytes of a frame, in sampleRangeCount ranges.
+	// Filters are compared on one frame in framesPerTrial, on sampleBytes in sampleRangeCount ranges.
+	framesPerTrial   = 4
 	sampleBytes      = 8 << 10
 	sampleRangeCount = 4
 )
 
 var planeEncoders = sync.Pool{New: func() any { return newZstdEncoder(zstd.WithAllLitEntropyCompression(true)) }}
 
+// filter transforms data before it is compressed. The zero filter stands for data that does not shrink.
+type filter struct {
+	stride int
+	// If subtractsPrevious is set, each byte of a plane is replaced by its difference from the previous one, which suits smooth data.
+	subtractsPrevious bool
+}
+
 // filterFrame returns a prepared frameFilteredData for the chunks in plain, which aliases scratch, or nil if it would not pay.
 func (c *compressor) filterFrame(plain []byte, delta *deltaBatch, scratch *buffer) []byte {
-	data, stride := plain, 1
-	if len(delta.data) > 0 {
+	data, hasDelta := plain, len(delta.data) > 0
+	if hasDelta {
 		data = delta.data
 	}
-	isSparse := len(delta.data) > 0 && countNonZeroBytes(data) <= len(data)/sparseDivisor
-	switch {
-	case c.usesFilters:
-		if c.skippedTrialCount--; c.skippedTrialCount > 0 && len(delta.data) == 0 {
-			return nil
-		}
-		var isCompressible bool
-		if stride, isCompressible = chooseStride(data, scratch); !isCompressible && len(delta.data) == 0 {
-			c.skippedTrialCount = framesPerDecision
-			return nil
-		}
-	case !isSparse:
+	if !c.usesFilters {
+		c.filter = filter{}
+	} else if c.period.frameCount%framesPerTrial == 0 {
+		c.filter = chooseFilter(data, scratch)
+	}
+	if c.filter.stride == 0 && (!hasDelta || !c.usesFilters && countNonZeroBytes(data) > len(data)/sparseDivisor) {
 		return nil
 	}
-	scratch.data = appendPlanes(append(append(scratch.resize(frameHeaderSize), byte(stride)), delta.mask...), data, stride)
+	applied := cmp.Or(c.filter, filter{stride: 1})
+	header := byte(applied.stride)
+	if applied.subtractsPrevious {
+		header |= subtractsPreviousFlag
+	}
+	scratch.data = applied.appendPlanes(append(append(scratch.resize(frameHeaderSize), header), delta.mask...), data)
 	return scratch.data
 }
 
-// chooseStride returns the stride that leaves the least of a sample of data. It prefers the shorter of two that are close.
-func chooseStride(data []byte, scratch *buffer) (bestStride int, isCompressible bool) {
+// chooseFilter returns the filter that leaves the least of a sample of data. It prefers the simpler of two that are close.
+func chooseFilter(data []byte, scratch *buffer) (best filter) {
 	const rangeBytes = sampleBytes / sampleRangeCount
 	sample := make([]byte, 0, sampleBytes)
 	for offset := 0; offset < len(data) && len(sample) < sampleBytes; {
 		next := data[offset:min(offset+rangeBytes, len(data))]
 		offset += rangeBytes
-		if !isZero(next) { // The unchanged blocks of a delta shrink with any stride.
+		if !isZero(next) { // The unchanged blocks of a delta shrink with any filter.
 			sample, offset = append(sample, next...), offset+len(data)/sampleBytes*rangeBytes
 		}
 	}
-	bestStride, minBytes := 1, len(sample)
-	for stride := 1; stride <= maxStride; stride *= 2 {
-		if scratch.data = appendPlanes(scratch.data[:0], sample, stride); len(scratch.data) < minBytes-minBytes/(2*minSavingDivisor) {
-			minBytes, bestStride = len(scratch.data), stride
+	maxBytes := len(sample) - len(sample)/minSavingDivisor
+	for _, subtractsPrevious := range []bool{false, true} {
+		for stride := 1; stride <= maxStride; stride *= 2 {
+			candidate := filter{stride, subtractsPrevious}
+			if scratch.data = candidate.appendPlanes(scratch.data[:0], sample); len(scratch.data) <= maxBytes {
+				best, maxBytes = candidate, len(scratch.data)-len(scratch.data)/(2*minSavingDivisor)-1
+			}
 		}
 	}
-	return bestStride, minBytes <= len(sample)-len(sample)/minSavingDivisor
+	return best
 }
 
 // appendPlanes appends the compressed byte planes of data to destination.
-func appendPlanes(destination, data []byte, stride int) []byte {
+func (f filter) appendPlanes(destination, data []byte) []byte {
 	encoder := planeEncoders.Get().(*zstd.Encoder)
 	defer planeEncoders.Put(encoder)
-	if stride == 1 {
+	if f == (filter{stride: 1}) {
 		return encoder.EncodeAll(data, destination)
 	}
 	scratch := acquireBuffer()
 	defer scratch.release()
-	for planeIndex := range stride {
-		plane := scratch.resize((len(data) - planeIndex + stride - 1) / stride)
+	for planeIndex := range f.stride {
+		plane, previous, mask := scratch.resize(f.countPlaneBytes(len(data), planeIndex)), byte(0), f.getPreviousMask()
 		for index := range plane {
-			plane[index] = data[index*stride+planeIndex]
+			value := data[index*f.stride+planeIndex]
+			plane[index], previous = value-previous, value&mask
 		}
 		destination = encoder.EncodeAll(plane, destination)
 	}
 	return destination
+}
+
+func (f filter) countPlaneBytes(dataBytes, planeIndex int) int {
+	return (dataBytes - planeIndex + f.stride - 1) / f.stride
+}
+
+// getPreviousMask returns the bits of a plane's byte that are subtracted from the next.
+func (f filter) getPreviousMask() byte {
+	if f.subtractsPrevious {
+		return 0xff
+	}
+	return 0
 }
 
 // decodeChunks returns the unverified chunks of batch from the payload of any data frame. They alias payload or scratch.
@@ -96,10 +121,14 @@ func decodeChunks(kind frameType, payload []byte, batch []chunk, bases *deltaBas
 		blockCount += countBlocks(c.size)
 	}
 	headerSize := 1 + countMaskBytes(blockCount)
-	if len(payload) < headerSize || payload[0] == 0 || payload[0] > maxStride {
+	var applied filter
+	if len(payload) >= headerSize {
+		applied = filter{int(payload[0] &^ subtractsPreviousFlag), payload[0]&subtractsPreviousFlag != 0}
+	}
+	if applied.stride == 0 || applied.stride > maxStride {
 		return nil, errors.New("a filtered frame has no valid header")
 	}
-	data, err := decodePlanes(payload[headerSize:], size, int(payload[0]), scratch)
+	data, err := applied.decodePlanes(payload[headerSize:], size, scratch)
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +136,8 @@ func decodeChunks(kind frameType, payload []byte, batch []chunk, bases *deltaBas
 }
 
 // decodePlanes is the inverse of appendPlanes, for data of size bytes. The result aliases scratch.
-func decodePlanes(encoded []byte, size, stride int, scratch *buffer) ([]byte, error) {
-	if stride == 1 {
+func (f filter) decodePlanes(encoded []byte, size int, scratch *buffer) ([]byte, error) {
+	if f == (filter{stride: 1}) {
 		return decodePayload(frameZstdData, encoded, size, scratch)
 	}
 	shuffled := acquireBuffer()
@@ -118,10 +147,11 @@ func decodePlanes(encoded []byte, size, stride int, scratch *buffer) ([]byte, er
 		return nil, err
 	}
 	data := scratch.resize(size)
-	for planeIndex := range stride {
-		planeBytes := (size - planeIndex + stride - 1) / stride
+	for planeIndex := range f.stride {
+		planeBytes, previous, mask := f.countPlaneBytes(size, planeIndex), byte(0), f.getPreviousMask()
 		for index, value := range planes[:planeBytes] {
-			data[index*stride+planeIndex] = value
+			value += previous
+			data[index*f.stride+planeIndex], previous = value, value&mask
 		}
 		planes = planes[planeBytes:]
 	}

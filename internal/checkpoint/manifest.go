@@ -11,7 +11,7 @@ import (
 const (
 	minChunkSize = 4 << 10
 	maxChunkSize = 1 << 20
-	// segmentSize is the part of a file that one worker captures or restores.
+	// segmentSize is about the part of a file that one worker captures or restores.
 	segmentSize = 4 << 20
 
 	kindFile      = pb.EntryKind_ENTRY_KIND_FILE
@@ -23,7 +23,7 @@ const (
 
 // manifest describes one directory tree. Its size depends on neither the length of paths nor that of holes.
 type manifest struct {
-	// No chunk crosses a multiple of chunkSize.
+	// No chunk crosses a boundary of its file's grid.
 	chunkSize int64
 	rootMode  *uint32 // as in pb.Manifest
 	// A directory precedes its children, and an entry precedes its hard links.
@@ -41,15 +41,22 @@ type entry struct {
 	modifiedNanos int64
 	// pathBytes is the length of the path from the root.
 	pathBytes int
-	// A file has a size, and extents in ascending order. The rest of it is holes.
-	size    int64
-	extents []extent
+	fileContent
 	// target is a symlink's content.
 	target string
 	// original is the first entry with the inode of a hard link.
 	original *entry
 	// directory is set for a directory.
 	directory *filetree.Directory
+}
+
+// fileContent describes a regular file.
+type fileContent struct {
+	size int64
+	// extents are in ascending order. The rest of the file is holes.
+	extents []extent
+	// anchors are those of the file's grid.
+	anchors []int64
 }
 
 // entryKey identifies an entry within its manifest. The root is the nil parent.
@@ -146,9 +153,10 @@ func listAlignedExtents(digests []byte, size, chunkSize int64) (extents []extent
 	return extents
 }
 
-// selectSegment returns those of a file's extents that are in the segment at start.
-func selectSegment(extents []extent, start int64) []extent {
-	return extents[countExtentsBefore(extents, start):countExtentsBefore(extents, start+segmentSize)]
+// selectExtents returns those of a file's extents that overlap the range from start to end.
+func selectExtents(extents []extent, start, end int64) []extent {
+	extents = extents[countExtentsBefore(extents, start):]
+	return extents[:sort.Search(len(extents), func(index int) bool { return extents[index].offset >= end })]
 }
 
 // countExtentsBefore returns the number of extents that end at or before offset.

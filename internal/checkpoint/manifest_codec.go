@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -11,20 +12,25 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// A manifest is written in pathFormat, which every release reads, unless it needs compactFormat.
+// A manifest is written in pathFormat, which every release reads, unless it needs a later one.
 const (
 	// pathFormat has whole paths, a digest for each hole, and hard links only to regular files.
 	pathFormat = 1
 	// compactFormat has names with the index of their parent, and chunks with their offset and size.
 	compactFormat = 2
+	// anchoredFormat is compactFormat with the anchors of files.
+	anchoredFormat = 3
 
 	// pathFormat may spend maxPathOverhead bytes, and maxPathOverheadPerEntry for each entry, on ancestors' names and on holes.
 	maxPathOverhead         = 4 << 20
 	maxPathOverheadPerEntry = 64
 )
 
-// chooseFormat returns pathFormat if that can hold the manifest, and in about the same size.
+// chooseFormat returns the earliest format that can hold the manifest, and in about the same size.
 func (m *manifest) chooseFormat() uint32 {
+	if slices.ContainsFunc(m.entries, func(e *entry) bool { return len(e.anchors) > 0 }) {
+		return anchoredFormat
+	}
 	var overheadBytes int64
 	for _, e := range m.entries {
 		overheadBytes += int64(e.pathBytes-len(e.name)) + (divideRoundingUp(e.size, m.chunkSize)-int64(len(e.extents)))*digestSize
@@ -88,7 +94,7 @@ func (m *manifest) addCompactFields(message *pb.Manifest) {
 	for index, e := range m.entries {
 		numbers[e] = uint32(index + 1)
 		encoded := message.Entries[index]
-		encoded.Path = []byte(e.name)
+		encoded.Path, encoded.Anchors = []byte(e.name), e.anchors
 		encoded.ParentNumber, encoded.OriginalNumber = numbers[e.parent], numbers[e.original]
 		var end int64
 		for _, stored := range e.extents {
@@ -135,12 +141,12 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 }
 
 func (d *manifestDecoder) addEntry(message *pb.Entry) error {
-	e := &entry{kind: message.Kind, mode: message.Mode, modifiedNanos: message.ModifiedUnixNanos, size: message.Size}
+	e := &entry{kind: message.Kind, mode: message.Mode, modifiedNanos: message.ModifiedUnixNanos, fileContent: fileContent{size: message.Size}}
 	if e.size < 0 || e.size > MaxTreeBytes || e.size > 0 && e.kind != kindFile {
 		return errors.New("size is out of range")
 	}
 	decodeFields := d.decodePathFields
-	if d.format == compactFormat {
+	if d.format >= compactFormat {
 		decodeFields = d.decodeCompactFields
 	}
 	if err := decodeFields(e, message); err != nil {
@@ -202,11 +208,18 @@ func (d *manifestDecoder) decodeCompactFields(e *entry, message *pb.Entry) error
 	if len(message.HoleSizes) != len(message.ChunkSizes) || len(message.ChunkDigests) != len(message.ChunkSizes)*digestSize {
 		return errChunkCount
 	}
+	fileGrid := grid{d.chunkSize, message.Anchors}
+	if !fileGrid.isValid(e.size) {
+		return errors.New("anchors are out of order or out of range")
+	}
+	if e.anchors = message.Anchors; len(e.anchors) > 0 {
+		d.format = anchoredFormat
+	}
 	var end int64
 	for index, size := range message.ChunkSizes {
 		holeSize := message.HoleSizes[index]
 		offset := end + holeSize
-		if holeSize < 0 || holeSize > e.size-end || size <= 0 || size > min(e.size-offset, d.chunkSize-offset%d.chunkSize) {
+		if _, chunkEnd := fileGrid.findChunk(offset); holeSize < 0 || holeSize > e.size-end || size <= 0 || size > min(e.size, chunkEnd)-offset {
 			return fmt.Errorf("chunk %d is out of range", index)
 		}
 		e.extents, end = append(e.extents, extent{offset, chunk{Digest(message.ChunkDigests[index*digestSize:]), int(size)}}), offset+size

@@ -40,7 +40,7 @@ func TestDigestCacheDetectsEachChangedByteAndStaysBounded(t *testing.T) {
 		last = cache.identifyChunk(data)
 		require.NoError(t, last.verify(data))
 	}
-	cache.evictObsolete(&manifest{entries: []*entry{{extents: []extent{{chunk: last}}}}}, 1)
+	cache.evictObsolete(&manifest{entries: []*entry{{fileContent: fileContent{extents: []extent{{chunk: last}}}}}}, 1)
 	if len(cache.digests) != 1 || cache.identifyChunk(data) != last {
 		t.Errorf("the cache has %d digests, expected only that of the live chunk", len(cache.digests))
 	}

@@ -46,7 +46,7 @@ func newRecord(id ObjectID, version Version, metadata []byte, manifests [treeKin
 		}
 		bodies[kind] = m.encoded
 		if m.format != pathFormat {
-			format = m.format
+			format = max(format, m.format)
 		}
 		digest := computeDigest(m.encoded)
 		trees[kind] = &pb.TreeHeader{ManifestDigest: digest[:], ManifestSize: int64(len(m.encoded))}
@@ -111,8 +111,8 @@ func readRecordHeader(reader io.Reader, id ObjectID, version Version) (*pb.Recor
 	if computeDigest(encoded) != Digest(prefix[recordMagicSize+4:]) || proto.Unmarshal(encoded, header) != nil || magic != formatMagic(header) {
 		return nil, fmt.Errorf("record header does not match its digest: %w", ErrCorrupt)
 	}
-	if header.Format > compactFormat {
-		return nil, fmt.Errorf("record has format=%d, and this release reads up to %d: %w", header.Format, compactFormat, errors.ErrUnsupported)
+	if header.Format > anchoredFormat {
+		return nil, fmt.Errorf("record has format=%d, and this release reads up to %d: %w", header.Format, anchoredFormat, errors.ErrUnsupported)
 	}
 	if actual := newSnapshot(header); actual.Object != id || actual.Version != version {
 		return nil, fmt.Errorf("record belongs to object %d version %s: %w", actual.Object, actual.Version, ErrCorrupt)

@@ -9,28 +9,32 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
-// restoredSegment is up to segmentSize bytes of a file. The one at start 0 also creates and resizes the file.
+// restoredSegment is a range of a file that none of its extents crosses. The one at start 0 also creates and resizes the file.
 type restoredSegment struct {
 	file *entry
 	// previous describes the file's present content, and is nil for a new file.
-	previous *entry
-	start    int64
+	previous   *entry
+	start, end int64
 }
 
 // appendRestoredSegments appends the first segment of file, and each in which it has or had data.
 func appendRestoredSegments(segments []restoredSegment, file, previous *entry) []restoredSegment {
 	for start := int64(0); start == 0 || start < file.size; {
-		segments = append(segments, restoredSegment{file, previous, start})
-		start = min(findNextSegment(file, start), findNextSegment(previous, start))
+		end := start + segmentSize
+		if crossing := selectExtents(file.extents, end, end); len(crossing) > 0 {
+			end = crossing[0].offset
+		}
+		segments = append(segments, restoredSegment{file, previous, start, end})
+		start = min(findNextData(file, end), findNextData(previous, end))
 	}
 	return segments
 }
 
-// findNextSegment returns the start of the first segment with data after the one at start, or MaxTreeBytes.
-func findNextSegment(file *entry, start int64) int64 {
+// findNextData returns the first offset from start at which file, which may be nil, has data, or MaxTreeBytes.
+func findNextData(file *entry, start int64) int64 {
 	if file != nil {
-		if index := countExtentsBefore(file.extents, start+segmentSize); index < len(file.extents) {
-			return file.extents[index].offset / segmentSize * segmentSize
+		if index := countExtentsBefore(file.extents, start); index < len(file.extents) {
+			return max(start, file.extents[index].offset)
 		}
 	}
 	return MaxTreeBytes
@@ -56,9 +60,9 @@ func compareExtents(present, next []extent) (added, obsolete []extent) {
 func (o *object) restoreSegment(tree *filetree.Tree, part restoredSegment, scratch *buffer) (err error) {
 	var present []extent
 	if part.previous != nil {
-		present = selectSegment(part.previous.extents, part.start)
+		present = selectExtents(part.previous.extents, part.start, part.end)
 	}
-	added, obsolete := compareExtents(present, selectSegment(part.file.extents, part.start))
+	added, obsolete := compareExtents(present, selectExtents(part.file.extents, part.start, part.end))
 	mustResize := part.start == 0 && (part.previous == nil || part.previous.size != part.file.size)
 	if len(added)+len(obsolete) == 0 && !mustResize {
 		return nil
@@ -72,8 +76,8 @@ func (o *object) restoreSegment(tree *filetree.Tree, part restoredSegment, scrat
 		err = file.Truncate(part.file.size)
 	}
 	for _, stored := range obsolete {
-		if err == nil {
-			err = punchHole(file, stored.offset, stored.size)
+		if start := max(stored.offset, part.start); err == nil { // The rest of the extent belongs to another worker.
+			err = punchHole(file, start, int(min(stored.getEnd(), part.end)-start))
 		}
 	}
 	for err == nil && len(added) > 0 {

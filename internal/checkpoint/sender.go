@@ -207,7 +207,7 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 	scratch, compressed := acquireBuffer(), acquireBuffer()
 	defer scratch.release()
 	defer compressed.release()
-	compression := newCompressor(time.Now(), s.options.MinimizesBytes)
+	compression := newCompressor(time.Now(), s.config.SendLimiter.getRate(), s.options.MinimizesBytes)
 	var delta deltaBatch
 	for {
 		var request *pb.ChunkRequest

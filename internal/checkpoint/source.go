@@ -42,10 +42,13 @@ type Source struct {
 	cache *fileCache
 }
 
-// fileCache holds the unchanging files of the last capture.
+// fileCache describes the last capture.
 type fileCache struct {
-	chunkSize    int64
-	chunkDigests map[fingerprint][]extent
+	chunkSize int64
+	// unchangedFiles holds the files whose content is the same as long as their fingerprint is.
+	unchangedFiles map[fingerprint]fileContent
+	// alignedFiles is a result of indexAlignedFiles.
+	alignedFiles map[string]fileContent
 }
 
 // NewSource returns a Source for directory. Keep it as long as the job runs.

@@ -113,14 +113,14 @@ func TestRecordOfLaterFormatIsRefusedAndKept(t *testing.T) {
 	header, err := readRecordHeader(bytes.NewReader(encoded), testObject, version)
 	require.NoError(t, err)
 	bodyOffset := recordPrefixSize + proto.Size(header)
-	header.Format = compactFormat + 1
+	header.Format = anchoredFormat + 1
 	later, err := encodeRecord(header, encoded[bodyOffset:])
 	require.NoError(t, errors.Join(err, os.WriteFile(path, later, 0o600)))
 
 	err = store.ReleaseBefore(t.Context(), testObject, version)
 
-	if !errors.Is(err, errors.ErrUnsupported) || isLost(err) || !strings.Contains(err.Error(), "format=3") {
-		t.Errorf("error = %v, expected a refusal of format=3", err)
+	if !errors.Is(err, errors.ErrUnsupported) || isLost(err) || !strings.Contains(err.Error(), "format=4") {
+		t.Errorf("error = %v, expected a refusal of format=4", err)
 	}
 	require.NoError(t, os.WriteFile(path, encoded, 0o600))
 	requireRestores(t, store, version, source)

@@ -232,13 +232,13 @@ func (FailureCode) EnumDescriptor() ([]byte, []int) {
 // Manifest describes one directory tree.
 type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Files are split at multiples of chunk_size.
+	// Files are split at multiples of chunk_size, up to their first anchor.
 	ChunkSize int64 `protobuf:"varint,1,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
 	// A directory precedes its children, and a file precedes its hard links.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The low 12 bits of the st_mode of the tree's root, unless they are 0700.
 	RootMode *uint32 `protobuf:"varint,3,opt,name=root_mode,json=rootMode,proto3,oneof" json:"root_mode,omitempty"`
-	// Set in format 2, which changes the fields of Entry as described there.
+	// Set from format 2, which changes the fields of Entry as described there.
 	IsCompact     bool `protobuf:"varint,4,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,8 +320,10 @@ type Entry struct {
 	ParentNumber   uint32 `protobuf:"varint,8,opt,name=parent_number,json=parentNumber,proto3" json:"parent_number,omitempty"`
 	OriginalNumber uint32 `protobuf:"varint,9,opt,name=original_number,json=originalNumber,proto3" json:"original_number,omitempty"`
 	// Format 2: for each chunk, the size of the hole before it and its own size.
-	HoleSizes     []int64 `protobuf:"varint,10,rep,packed,name=hole_sizes,json=holeSizes,proto3" json:"hole_sizes,omitempty"`
-	ChunkSizes    []int64 `protobuf:"varint,11,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
+	HoleSizes  []int64 `protobuf:"varint,10,rep,packed,name=hole_sizes,json=holeSizes,proto3" json:"hole_sizes,omitempty"`
+	ChunkSizes []int64 `protobuf:"varint,11,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
+	// Format 3, which is otherwise format 2: ascending offsets from which the file is split anew at every chunk_size bytes.
+	Anchors       []int64 `protobuf:"varint,480,rep,packed,name=anchors,proto3" json:"anchors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *Entry) GetHoleSizes() []int64 {
 func (x *Entry) GetChunkSizes() []int64 {
 	if x != nil {
 		return x.ChunkSizes
+	}
+	return nil
+}
+
+func (x *Entry) GetAnchors() []int64 {
+	if x != nil {
+		return x.Anchors
 	}
 	return nil
 }
@@ -1444,7 +1453,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"is_compact\x18\x04 \x01(\bR\tisCompactB\f\n" +
 	"\n" +
-	"_root_mode\"\xef\x02\n" +
+	"_root_mode\"\x8a\x03\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.EntryKindR\x04kind\x12\x12\n" +
@@ -1459,7 +1468,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"hole_sizes\x18\n" +
 	" \x03(\x03R\tholeSizes\x12\x1f\n" +
 	"\vchunk_sizes\x18\v \x03(\x03R\n" +
-	"chunkSizes\"\xf6\x01\n" +
+	"chunkSizes\x12\x19\n" +
+	"\aanchors\x18\xe0\x03 \x03(\x03R\aanchors\"\xf6\x01\n" +
 	"\fRecordHeader\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\x04R\x06object\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
