@@ -142,9 +142,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	}
 	switch {
 	case w.reservedCell != nil:
-		if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
-			p.setRetry(w, changeTime)
-		}
+		p.scheduleWindowRetry(now, w, task)
 	case mayAbortRebalancing(task):
 		p.setRetry(w, max(now, min(w.deadlineTimer.getKey(), lifecycle.ComputeExpiry(task))-rebalancingAbortLead))
 	case lifecycle.IsHeld(task) || task.Move != nil:
@@ -154,6 +152,15 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		p.setRetry(w, max(now, getRestartTime(task)))
 	}
 	return w
+}
+
+// scheduleWindowRetry sets the next retry of a waiter with an advance reservation.
+func (p *Planner) scheduleWindowRetry(now int64, w *waiter, task *ledgerpb.Task) {
+	retry := getNextReviewTime(now, task)
+	if changeTime := max(task.Spec.EarliestStart, task.Restart.GetAvoidUntil()); now < changeTime && changeTime < w.deadlineTimer.getKey() {
+		retry = min(retry, changeTime)
+	}
+	p.setRetry(w, retry)
 }
 
 // planDeadlineTimer returns when the waiter's advance reservation starts, or when it is rejected. A rejection is
@@ -262,6 +269,9 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.prefetchDueWaiters(now)
 		}
 		w := p.backlog.deadlineTimers.first.waiter
+		if w.reservedCell != nil && p.replaceBlockedWindow(now, p.state.Task(w.id)) {
+			continue
+		}
 		task := lifecycle.CopyTask(p.state.Task(w.id))
 		if w.reservedCell != nil && p.revocableCount > 0 {
 			p.releaseVictims(now, task)
@@ -418,12 +428,15 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
 	p.committer.AddCost(1)
 	switch {
+	case w.reservedCell != nil && p.replaceBlockedWindow(now, old):
+	case w.reservedCell != nil && now < old.Spec.EarliestStart:
+		p.scheduleWindowRetry(now, w, old)
 	case w.reservedCell != nil:
 		// Its earliest start has come, or its avoidance of a cell has ended, so free load may now pull it forward.
 		if cell := p.fleet.cells.Get(old.Restart.GetCell()); cell != nil {
 			p.fleet.markChanged(cell)
 		}
-		p.setRetry(w, Never)
+		p.scheduleWindowRetry(now, w, old)
 		p.setTier(w, old, p.findShareTier(old, w.owner), true)
 	case ledger.IsStopping(old):
 		p.retryStoppedTask(now, w, old)

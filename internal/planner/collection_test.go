@@ -1,11 +1,9 @@
 package planner_test
 
 import (
-	"errors"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
@@ -189,11 +187,8 @@ func TestSyntheticJobOnSilentPlatformKeepsItsResultAfterACut(t *testing.T) {
 
 	d.publishSafetyShare("p0-c0")
 
-	var violation error
-	if d.state.Task(id) == nil {
-		violation = errors.New("the task is rejected, expected it to await its cell")
-	}
-	require.ExpectedFailure(t, "cut-discards-synthetic-result", violation)
+	d.advance(2 * minute)
+	d.expectCollecting(id)
 }
 
 func TestReportedResultOutlastsResetOfItsCell(t *testing.T) {

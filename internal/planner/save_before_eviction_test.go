@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -149,4 +150,14 @@ func TestCriticalTaskPreemptsAnOverrunThatSavesForTheQuotaOfAnotherTenant(t *tes
 	s.submit("waiter", 300, 5*second, 100*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
 
 	require.NoError(t, s.checkCriticalTaskDuringSave("other"))
+}
+
+func TestJobWithoutATargetSavesBeforeAMaintenanceEndsItsLease(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 20*second, hour, asProgram, mayOverrun, withoutSuspension, onPlatform("p0"), func(spec *pb.Spec) {
+		spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+	})
+	s.scheduleMaintenance("p0-c0", 40*second, minute)
+	s.advanceEndless("job", 39*second)
+	s.expectSave("job")
 }

@@ -37,6 +37,8 @@ type contentionChecker struct {
 type taskHistory struct {
 	// admittedAt is the ledger time of that submission or requeue.
 	admittedAt int64
+	// resumesOverrun is set if it was requeued with all of its duration done. Like any overrun, it then has the lowest rank.
+	resumesOverrun bool
 	// instance is the last one that a cell has started, at startedAt, or nil.
 	instance                  *job
 	firstStartedAt, startedAt time.Duration
@@ -66,7 +68,7 @@ func (c *contentionChecker) isDisturbed() bool { return c.shard.cluster.Now() < 
 // observeTask is called before task replaces old, which may be nil.
 func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if !isLive(old) {
-		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time}
+		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time, resumesOverrun: task.Spec.MayOverrun && task.WorkDone > task.Spec.Power*task.Spec.Duration}
 	}
 	if !isLive(old) || old.Spec.Revision != task.Spec.Revision {
 		c.histories[task.Id].feasibleSince = 0
@@ -181,7 +183,7 @@ func isCritical(task *ledgerpb.Task) bool {
 // checkRejection checks that no critical task is rejected before its first start while lower ranks hold what it needs.
 func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
 	history := c.histories[task.Id]
-	if !isCritical(task) || history.instance != nil {
+	if !isCritical(task) || history.instance != nil || history.resumesOverrun {
 		return
 	}
 	c.shard.cluster.counters["critical rejections checked"]++

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -28,24 +27,6 @@ func isKnownIssue(err error) bool {
 		}
 	}
 	return false
-}
-
-// Any change of the planner changes which seeds show a bug, so this test searches for one.
-func TestContentionKnownIssues(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the search takes hundreds of seeds")
-	}
-	const maxSeedCount = 2_000
-	for knownIssue, rule := range knownIssueRules {
-		var violation error
-		visitSeeds(WorkloadContention, maxSeedCount, func(_ uint64, result Result) bool {
-			if violatesRule(result.Err, rule) {
-				violation = result.Err
-			}
-			return violation == nil
-		})
-		require.ExpectedFailure(t, knownIssue, violation)
-	}
 }
 
 // contentionFixture is a checker of one cell, on which a standard job has run for 5 s.

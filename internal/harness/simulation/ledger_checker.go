@@ -186,7 +186,7 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 	gainedCells := map[string]bool{}
 	for _, task := range transaction.Tasks {
 		old := l.findTask(task.RequestId)
-		isChanged := !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
+		isChanged := old.GetCell() != task.Cell || !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
 		hadReservation := l.hasReservation(old)
 		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion() ||
 			getStop(task).GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && !ledger.IsStopping(old)
@@ -198,7 +198,7 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		case l.isExtendedUntilEviction(old, task):
 		case isPreempted && isChanged && hadReservation && old.Move == nil && task.Lease == nil:
 			victims = append(victims, old)
-		case isChanged && len(task.Reservation) > 0, occupiesMemory(task) && !occupiesMemory(old):
+		case isChanged && len(task.Reservation) > 0, occupiesMemory(task) && !occupiesMemory(old), isReclaimingWindow(old, task, transaction):
 			gainedCells[task.Cell] = true
 		}
 	}
@@ -209,6 +209,14 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 			l.cluster.Failf("transaction %d preempts task %d on %s for no other task", l.sequence, victim.Id, victim.Cell)
 		}
 	}
+}
+
+// isReclaimingWindow reports whether task, a critical one, is decided again for the window of old, and transaction takes that window's footprint from another task.
+func isReclaimingWindow(old, task *ledgerpb.Task, transaction *ledgerpb.Transaction) bool {
+	return isCritical(task) && task.Phase == ledgerpb.Phase_PHASE_RESERVED && task.Decision.Version != old.GetDecision().GetVersion() &&
+		slices.ContainsFunc(transaction.Tasks, func(victim *ledgerpb.Task) bool {
+			return victim.Cell == task.Cell && victim.Eviction.GetTakesFootprint() || victim.Eviction.GetBeneficiaryId() == task.Id
+		})
 }
 
 // hasReservation reports whether task, which may be nil, has a reservation that has not ended.

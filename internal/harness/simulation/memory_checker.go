@@ -36,6 +36,9 @@ func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
 	if task.Spec.GetForbidSuspension() && (!hadReservation || task.Lease != nil) {
 		return false
 	}
+	if getStop(task).GetCause() == ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY {
+		return false // The task ends for its own deadline, before its scheduled eviction.
+	}
 	isFenced := task.Epoch > old.GetEpoch() && task.Decision.GetVersion() != old.GetDecision().GetVersion()
 	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(getStop(task)) || isFenced && yieldsMemory(task.Decision))
 }

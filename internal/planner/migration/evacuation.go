@@ -45,7 +45,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case ledger.HasJobExited(task), ledger.IsStopping(task), !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
 		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime):
-		case task.Move == nil && m.moveRetryTimes[task.Id] <= now && lifecycle.IsConnected(m.state, task.Cell):
+		case task.Move == nil && max(m.moveRetryTimes[task.Id], m.searchRetryTimes[task.Id]) <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}
 	}
@@ -80,7 +80,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		if canMove && m.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
-			m.moveRetryTimes[task.Id] = now + moveRetryDelay
+			m.searchRetryTimes[task.Id] = now + moveRetryDelay
 		}
 	}
 }

@@ -37,8 +37,10 @@ type Manager struct {
 	// nextMoveID is where the pass over moves continues, or 0. isMovePassDue asks for another after it.
 	nextMoveID    uint64
 	isMovePassDue bool
-	// moveRetryTimes holds the tasks whose move recently failed or found no target. It is local to one term of leadership.
+	// moveRetryTimes holds the tasks whose move recently failed. It is local to one term of leadership.
 	moveRetryTimes map[uint64]int64
+	// searchRetryTimes is likewise for the tasks whose evacuation found no target. It delays no save.
+	searchRetryTimes map[uint64]int64
 	// targetRetryTimes is likewise, by task and cell, for the targets that have failed the move of a task with inputs.
 	targetRetryTimes map[uint64]map[string]int64
 	// cellsLackingHolder holds, by id, the cell of each task that no cell with a copy could take in their present evacuation. It is local to a term too.
@@ -52,7 +54,7 @@ type Manager struct {
 func NewManager(state *ledger.State, committer *commit.Committer, placer Placer, replicas *replication.Manager) *Manager {
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
-		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
+		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, searchRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
 		targetRetryTimes: map[uint64]map[string]int64{}, crosslinkWatches: map[string]crosslinkWatch{}, crosslinkRetryTimes: map[string]int64{},
 	}
 }
@@ -71,6 +73,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 		}
 		if task.New == nil && task.Old != nil {
 			delete(m.moveRetryTimes, task.Old.Id)
+			delete(m.searchRetryTimes, task.Old.Id)
 			delete(m.targetRetryTimes, task.Old.Id)
 		}
 	}
@@ -98,6 +101,7 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 // BecomeLeader forgets what was local to an earlier term.
 func (m *Manager) BecomeLeader() {
 	clear(m.moveRetryTimes)
+	clear(m.searchRetryTimes)
 	clear(m.targetRetryTimes)
 	clear(m.cellsLackingHolder)
 	clear(m.crosslinkWatches)

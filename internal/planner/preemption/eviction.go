@@ -109,11 +109,11 @@ func Evict(now int64, task *ledgerpb.Task, claim Claim) {
 
 // RequestStop moves task, a new record, to PHASE_STOPPING. It returns false, and changes nothing, if the caller must decide at once.
 //
-// A fence or a rejection would discard the result of a program whose JobEndReport is still in transit. So a program is
+// A fence or a rejection would discard the result of a job whose JobEndReport is still in transit. So a job is
 // stopped in two transactions. The first takes its profile, and its footprint if takesFootprint, which is all that the
 // claim needs. The second follows the cell's answer: a JobEndReport keeps the instance, and a StopReport commits the decision.
 func RequestStop(now int64, task *ledgerpb.Task, claim Claim, takesFootprint bool) bool {
-	if !ledger.IsStarted(task) || task.Spec.Exec == nil || ledger.HasJobExited(task) {
+	if !ledger.IsStarted(task) || ledger.HasJobExited(task) {
 		return false
 	}
 	if !ledger.IsAccepting(task.Decision.Outcome) && now >= task.Spec.Deadline-lifecycle.RejectionMargin {

@@ -86,8 +86,8 @@ func DescribeExcess(demand, free ledger.QuotaAmount) (lifecycle.Cause, bool) {
 	if devices, freeDevices := demand[ledger.QuotaDevices], max(0, free[ledger.QuotaDevices]); devices > freeDevices {
 		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_DEVICES, devices, freeDevices), true
 	}
-	if work, freeWork := demand[ledger.QuotaWork], free[ledger.QuotaWork]; work > freeWork {
-		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, ledger.ToMicrojoules(work), ledger.ToMicrojoules(max(0, freeWork))), true
+	if work, freeWork := demand[ledger.QuotaWork], max(0, free[ledger.QuotaWork]); work > freeWork {
+		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, ledger.ToMicrojoules(work), ledger.ToMicrojoules(freeWork)), true
 	}
 	return lifecycle.Cause{}, false
 }

@@ -1,0 +1,63 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newShardWithBlockedWindow returns a shard on which a cut has pushed a batch job into the memory of a window that begins after 60 s.
+func newShardWithBlockedWindow(t *testing.T, priority specOption) *testShard {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 400, 50*second, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"), withGracePeriod(3*second))
+	s.submit("window", 100, 10*second, 73*second, priority, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+minute))
+	s.expectReservedWindow("window", true)
+	s.publish("p0-c0", 500)
+	s.advance(25 * second)
+	s.publish("p0-c0", 2000)
+	return s
+}
+
+func TestCriticalWindowEvictsAJobThatOutlastsItsReservation(t *testing.T) {
+	s := newShardWithBlockedWindow(t, asCritical)
+	s.advance(33 * second)
+	s.expectSave("job")
+	s.advance(15 * second)
+	s.expectStatus("window", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestOrdinaryWindowEvictsNoJobThatOutlastsItsReservation(t *testing.T) {
+	s := newShardWithBlockedWindow(t, asBatch)
+	s.advance(45 * second)
+	s.expectFirstInstanceRunning("job")
+}
+
+func TestEvictedJobSavesAlthoughTheOtherCellsAreDraining(t *testing.T) {
+	s := newShardWithBlockedWindow(t, asCritical)
+	s.advance(10 * second)
+	s.setDraining("p1-c0", true)
+	s.setDraining("p2-c0", true)
+	s.advance(23 * second)
+	var violation error
+	if s.tasks["job"].Move == nil {
+		violation = errors.New("the job has no move 2 s before its eviction, expected a save")
+	}
+	require.ExpectedFailure(t, "eviction-omits-save", violation)
+}
+
+func TestCriticalWindowWithoutSlackEvictsAJobThatHasYetToReportItsOverrun(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.hasManualExits = true
+	s.submit("job", 400, 50*second, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("window", 100, 10*second, 62*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+51*second))
+	s.expectReservedWindow("window", true)
+	s.advance(55 * second)
+	var violation error
+	if status := s.tasks["window"].Status; status != pb.Status_STATUS_STARTED {
+		violation = fmt.Errorf("status = %v, expected the critical task to have started", status)
+	}
+	require.ExpectedFailure(t, "lower-rank-blocks-critical-task", violation)
+}
