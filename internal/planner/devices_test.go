@@ -113,3 +113,18 @@ func TestDeviceQuotaLimitsReservations(t *testing.T) {
 	s.advance(minute + 5*second)
 	s.expectStatus("a/second", pb.Status_STATUS_STARTED)
 }
+
+func TestMoveIsAbortedWhenItsTargetLosesItsDevices(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("job", 100, hour, 3*hour, withDevices(1000), withSmallState)
+	s.equipCell("p1-c0", 1, nil)
+	s.setDraining("p0-c0", true)
+	s.advance(second)
+	expectEqual(t, "target", s.tasks["job"].Move.GetTarget(), "p1-c0")
+
+	s.equipCell("p1-c0", 0, nil)
+
+	expectEqual(t, "target", s.tasks["job"].Move.GetTarget(), "")
+	s.expectFirstInstanceRunning("job")
+}

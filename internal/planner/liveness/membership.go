@@ -101,17 +101,21 @@ func (m *Monitor) newCellRecord(now int64, registration *ledgerpb.Registration) 
 
 // restartLostInstances returns the next revisions of the cell's started tasks
 // that its new agent has not retained. Each keeps its reservation, under a new epoch, if that agent can run it.
+// A move to the cell is aborted if that agent cannot run its job.
 func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registration *ledgerpb.Registration) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for old := range cell.StartedTasks {
 		isRetained := slices.ContainsFunc(registration.Retained, func(instance *ledgerpb.Instance) bool {
 			return instance.TaskId == old.Id && (instance.Epoch == old.Epoch || ledger.MayCollect(old, cell.Name, instance.Epoch))
 		})
+		if old.Move.GetTarget() == cell.Name && !canRunJob(registration.Agent, old.Spec, old.Move.DeviceMask) {
+			tasks = append(tasks, lifecycle.WithoutMove(old))
+		}
 		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
 			// Another task may have taken the memory that a job has only leased, or has released at its exit or its eviction.
 			hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && ledger.HasExclusiveFootprint(task.Spec)
-			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec) && task.DeviceMask>>registration.Agent.GetDevices().GetCount() == 0 {
+			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec, task.DeviceMask) {
 				lifecycle.FenceInstance(now, task)
 			} else {
 				lifecycle.ReleaseCell(now, task)
@@ -123,8 +127,9 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 	return tasks
 }
 
-func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec) bool {
-	return ledger.MeetsRequirements(agent, spec) && (spec.Exec == nil || agent.GetExecUnavailable() == "" && (agent.GetEngine() != nil || !ledger.HasProcessLayout(spec)))
+func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec, deviceMask uint64) bool {
+	return ledger.MeetsRequirements(agent, spec) && deviceMask>>agent.GetDevices().GetCount() == 0 &&
+		(spec.Exec == nil || agent.GetExecUnavailable() == "" && (agent.GetEngine() != nil || !ledger.HasProcessLayout(spec)))
 }
 
 // RecordSensorLoss commits whether the cell's agent lacks its sensor.
