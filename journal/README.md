@@ -22,6 +22,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Background work runs in bounded ticks | [bounded-ticks](bounded-ticks.md) | `planner` | Current |
 | Indexes that bound the cost of a decision | [planner-cost](planner-cost.md) | `planner` | Current |
 | Committing a cut of the whole fleet | [cut-latency](cut-latency.md) | `planner` | Current |
+| A long job is shed once for a whole ramp | [ramp-of-long-jobs](ramp-of-long-jobs.md) | `planner` | Current |
 | Five resources share one timeline | [resource-vector](resource-vector.md) | `timeline` | Current |
 | Saves reserve link time and power | [metered-saves](metered-saves.md) | `timeline`, `agent` | Current |
 | Moving a job, or letting it wait | [unsaved-work](unsaved-work.md) | `planner` | Current |

@@ -356,6 +356,8 @@ var violatingHistories = []struct {
 	{RuleDependencyOrder, "started after its dependency was rejected", func(f *fixture) { f.getJob(3).Dependencies = []string{deferredKey.RequestID} }},
 	{RuleDependencyOrder, "rejected for a running dependency", func(f *fixture) { f.deferred[1].Tasks[0].Dependencies = []string{jobKey.RequestID} }},
 	{RuleChangeAfterFinish, "requeued without a call", func(f *fixture) { f.requeueDeferredTask(90 * second).Code = "FailedPrecondition" }},
+	{RuleSilentSlowdown, "throttled under its first decision", func(f *fixture) { f.getJob(1).Reservation = []Segment{{second, 41 * second, Load{50_000, 50_000}}} }},
+	{RuleSilentSlowdown, "suspended under its first decision", func(f *fixture) { f.getJob(1).Reservation = nil }},
 	{RuleOverdue, "waiting past the deadline of its requeue", func(f *fixture) { f.requeueDeferredTask(50 * second) }},
 	{RuleOverdue, "rejected late", func(f *fixture) { f.deferred[1].Position = newPosition(30*second + time.Millisecond) }},
 	{RuleOverdue, "never decided again", func(f *fixture) { f.deferred = f.deferred[:1] }},

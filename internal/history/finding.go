@@ -19,6 +19,7 @@ const (
 
 	RuleDecisionMissing   Rule = "P1/decision_missing"
 	RuleFalseReason       Rule = "P1/false_reason"
+	RuleSilentSlowdown    Rule = "P1/silent_slowdown"
 	RuleVersionOrder      Rule = "P1/version_order"
 	RuleAcknowledgedLost  Rule = "P1/acknowledged_lost"
 	RuleChangeAfterFinish Rule = "P1/change_after_finish"

@@ -129,6 +129,7 @@ func (c *checker) checkTasks(items []*taskItem) {
 		}
 		rules := &taskChecker{task, &c.run, &c.findings}
 		rules.checkDecisions()
+		rules.checkSlowdowns()
 		rules.checkReplies()
 		rules.checkLinearizability()
 		rules.checkInstances()

@@ -167,6 +167,23 @@ func (c *cellEntry) avoidFall(now int64, task *ledgerpb.Task, demand *timeline.D
 		lookahead = estimates.MinRampLookahead
 	}
 	demand.Headroom = c.trend.PredictRamp(now, min(lookahead, demand.Start-now+runTime+estimates.MinRampInterval))
+	if mayAwaitRampEnd(task) {
+		c.avoidWholeRamp(now, demand)
+	}
 	isTentative := needsWaiter(task) && (ledger.GetPriorityRank(task.Spec) == ledger.RankCritical || c.hasFreePart(now, unboundLoadDivisor))
 	demand.Ceiling = c.trend.PredictReturn(now, isTentative)
+}
+
+// mayAwaitRampEnd reports whether the task's job may stay suspended, or pending, for as long as a ramp lasts.
+func mayAwaitRampEnd(task *ledgerpb.Task) bool {
+	return task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && (!task.Spec.ForbidSuspension || !ledger.IsStarted(task))
+}
+
+// avoidWholeRamp makes demand leave free what a ramp takes until its expected end, if the job
+// outlasts that and has ample slack. Every later step of the ramp would otherwise change its profile again.
+func (c *cellEntry) avoidWholeRamp(now int64, demand *timeline.Demand) {
+	if runTime := demand.Work / demand.Load.Power; runTime > estimates.RampPeriod && demand.End-now-runTime > minRampSlack {
+		demand.OptionalHeadroom = c.trend.PredictRampEnd(now).Minus(demand.Headroom).Max(timeline.Load{})
+		demand.Headroom = demand.Headroom.Plus(demand.OptionalHeadroom)
+	}
 }

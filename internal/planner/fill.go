@@ -218,6 +218,9 @@ func (f *fill) canFinish(w *waiter) bool {
 		Load: timeline.Load{Power: w.power, Heat: w.heat}, MinPower: w.minPower, Work: max(1, w.work),
 		Start: f.start, LatestStart: f.start, End: w.end, MinRun: int64(w.minRun), Headroom: f.headroom,
 	}
+	if w.isRetryOptional && f.cell.trend.IsInRamp(f.now) {
+		f.cell.avoidWholeRamp(f.now, &demand)
+	}
 	demand.Headroom.Heat += f.cell.getTransferHeadroom(w.heat)
 	profile, found := f.cell.Timeline.Fit(&demand, f.planner.scratch.profile)
 	f.planner.scratch.profile = profile

@@ -21,6 +21,8 @@ type slowedTask struct {
 	// minGain is the least free power that is worth a new profile at any time.
 	minGain                  int32
 	isCovered, isOverrunning bool
+	// awaitsRampEnd holds for a covered job that outlasts a ramp, whose next steps would take a gain back.
+	awaitsRampEnd bool
 }
 
 // slowedTasks is in ascending order of id.
@@ -34,6 +36,7 @@ func (s *slowedTasks) addTask(task *ledgerpb.Task) {
 	entry := slowedTask{id: task.Id, isCovered: lifecycle.ComputeUncoveredWork(task) == 0, isOverrunning: ledger.IsOverrunning(task), minGain: int32(min(task.Spec.Power/8, math.MaxInt32))}
 	if entry.isCovered {
 		entry.readProfile(task.WorkTime, task)
+		entry.awaitsRampEnd = mayAwaitRampEnd(task) && lifecycle.GetReservationEnd(task)-task.WorkTime > minRampSlack
 	}
 	index, _ := s.findIndex(task.Id)
 	*s = slices.Insert(*s, index, entry)
@@ -72,9 +75,10 @@ func (e *slowedTask) readProfile(now int64, task *ledgerpb.Task) {
 // It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 	freePower, changeCount := cell.Timeline.At(now).Free().Power, 0
+	isInRamp := cell.trend.IsInRamp(now)
 	for index := 0; index < len(cell.slowed); index++ {
 		entry := &cell.slowed[index]
-		if entry.isCovered && freePower < int64(entry.minGain) {
+		if entry.isCovered && freePower < int64(entry.minGain) || entry.awaitsRampEnd && isInRamp {
 			continue
 		}
 		if entry.isCovered && now >= entry.checkAt {

@@ -163,6 +163,8 @@ const (
 	minRunDivisor = 16
 	// A job with yieldingSlackFactor times its run time as slack leaves the least headroom for a ramp.
 	yieldingSlackFactor = 3
+	// A job that outlasts a ramp leaves headroom for all of it if its slack exceeds minRampSlack; see journal/ramp-of-long-jobs.md.
+	minRampSlack = 600_000
 	// An oscillation keeps no task waiting for a cell that has 1/unboundLoadDivisor of its limit free.
 	unboundLoadDivisor = 2
 )

@@ -12,7 +12,9 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/server/gctune"
 	"github.com/kobalt-orbital/umbra/internal/store"
@@ -32,7 +34,7 @@ func newFullFleet(b *testing.B, platformCount int) *fullFleet {
 	options.Fleet.Platforms = platformCount
 	f := &fullFleet{fixture: newBenchmarkCore(b), fleet: options.Fleet, model: require.Value(scenario.NewLimitModel(options.Fleet)), sequence: 1}
 	f.agent = f.leadCells(f.fleet.CountCells())
-	f.executeCommands(f.makePublishCommand(100))
+	f.executeCommands(f.makePublishCommand(1))
 	var commands []*ledgerpb.Command
 	for event := range require.Value(scenario.GenerateLongJobs(options)).Events {
 		if task, isSubmit := event.(*scenario.Submit); isSubmit {
@@ -54,15 +56,15 @@ func convertSubmit(task *scenario.Submit) *ledgerpb.Command {
 	return command
 }
 
-// makePublishCommand gives every cell powerPercent of the power that its orbit allows.
-func (f *fullFleet) makePublishCommand(powerPercent int64) *ledgerpb.Command {
+// makePublishCommand gives every cell powerFactor times the power that its orbit allows.
+func (f *fullFleet) makePublishCommand(powerFactor float64) *ledgerpb.Command {
 	f.sequence++
 	publications := make([]*ledgerpb.Publication, f.fleet.CountCells())
 	for index := range publications {
 		publication := makePublication(index, f.sequence, 0)
 		for _, step := range f.model.GetForecast(index, 0) {
 			publication.Forecast = append(publication.Forecast,
-				&ledgerpb.LimitStep{Start: startTime + step.Start.Milliseconds(), Power: step.PowerMilliwatts * powerPercent / 100, Heat: step.HeatMilliwatts})
+				&ledgerpb.LimitStep{Start: startTime + step.Start.Milliseconds(), Power: int64(float64(step.PowerMilliwatts) * powerFactor), Heat: step.HeatMilliwatts})
 		}
 		telemetry := publication.Telemetry
 		telemetry.PowerLimit, telemetry.HeatLimit = publication.Forecast[0].Power, publication.Forecast[0].Heat
@@ -75,13 +77,73 @@ func (f *fullFleet) makePublishCommand(powerPercent int64) *ledgerpb.Command {
 // executeCommands runs one Step a millisecond until commands have committed. A proposal commits in the next Step.
 func (f *fullFleet) executeCommands(commands ...*ledgerpb.Command) {
 	lookup := &store.Lookup{Sequence: f.committedSequence, Tasks: make([]*ledgerpb.Task, len(commands))}
-	for answer := f.enqueue(lookup, commands...); !answer.isDone; f.log.now++ {
+	for answer := f.enqueue(lookup, commands...); !answer.isDone; {
+		f.runUntil(f.log.now + 1)
+	}
+}
+
+// runUntil runs one Step a millisecond.
+func (f *fullFleet) runUntil(endTime int64) {
+	for ; f.log.now < endTime; f.log.now++ {
 		f.recordHeartbeat(f.agent.session)
 		f.step()
 		for _, data := range f.log.proposals {
 			f.log.events = append(f.log.events, f.makeEntry(f.log.term, data))
 		}
 		f.log.proposals, f.agent.responses = nil, nil
+	}
+}
+
+// fleetTotals sums the live tasks and the cells.
+type fleetTotals struct {
+	decisionCount, revisionCount, segmentCount, slowedCount, uncoveredCount float64
+	reservedShare                                                           float64
+}
+
+func (f *fullFleet) computeTotals() (totals fleetTotals) {
+	for _, task := range f.state.Tasks() {
+		totals.decisionCount += float64(task.Decision.Version)
+		totals.revisionCount += float64(task.Revision)
+		totals.segmentCount += float64(len(task.Reservation))
+		if ledger.IsSlowed(task, f.log.now) {
+			totals.slowedCount++
+		}
+		if ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > 0 {
+			totals.uncoveredCount++
+		}
+	}
+	for cell := range f.state.Cells("") {
+		step := cell.Timeline.At(f.log.now)
+		totals.reservedShare += float64(step.Reserved.Power) / float64(step.Limit.Power) / float64(f.state.CellCount())
+	}
+	return totals
+}
+
+// BenchmarkRampOfLongJobs counts the decisions that a ramp of 35% without a forecast causes on 160 cells, until 30 s after its end.
+func BenchmarkRampOfLongJobs(b *testing.B) {
+	for _, seconds := range []int{1, 20, 90, 300} {
+		b.Run(fmt.Sprintf("seconds=%d", seconds), func(b *testing.B) {
+			for b.Loop() {
+				f := newFullFleet(b, 10)
+				f.runUntil(f.log.now + 10_000)
+				before, rampStart, reservedShare := f.computeTotals(), f.log.now, 0.0
+				for step := 1; step <= seconds; step++ {
+					f.executeCommands(f.makePublishCommand(1 - (1-scenario.EclipsePowerFactor)*float64(step)/float64(seconds)))
+					f.runUntil(rampStart + 1000*int64(step))
+					reservedShare += f.computeTotals().reservedShare / float64(seconds)
+				}
+				f.runUntil(f.log.now + 30_000)
+				after := f.computeTotals()
+				shedCount := after.slowedCount - before.slowedCount
+				b.ReportMetric(shedCount, "shed-jobs")
+				b.ReportMetric((after.decisionCount-before.decisionCount)/shedCount, "decisions/shed-job")
+				b.ReportMetric((after.revisionCount-before.revisionCount)/shedCount, "records/shed-job")
+				b.ReportMetric(after.segmentCount, "segments")
+				b.ReportMetric(after.uncoveredCount, "uncovered-jobs")
+				b.ReportMetric(reservedShare, "reserved-share-during")
+				b.ReportMetric(after.reservedShare, "reserved-share-after")
+			}
+		})
 	}
 }
 
@@ -96,7 +158,7 @@ func BenchmarkCutOfLongJobs(b *testing.B) {
 			var totalTime, workerTime time.Duration
 			for b.Loop() {
 				f := newFullFleet(b, platformCount)
-				cut := f.makePublishCommand(65)
+				cut := f.makePublishCommand(scenario.EclipsePowerFactor)
 				f.runInBackground = func(run func()) { workerTime += runOnAnotherThread(run) }
 				runtime.GC()
 				pprof.Do(b.Context(), pprof.Labels("phase", "cut"), func(context.Context) {

@@ -35,7 +35,9 @@ type Demand struct {
 	IsContinuous bool
 	// Headroom is left free in every step that the profile uses.
 	Headroom Load
-	Ceiling  Ceiling
+	// OptionalHeadroom is the part of Headroom that a job gives up instead of its profile. Fit ignores it.
+	OptionalHeadroom Load
+	Ceiling          Ceiling
 	// Footprint must be free from the first grant to the end of the last, gaps included.
 	Footprint Load
 	// OccupiedFrom, unless it is 0, is an earlier time from which the job occupies Footprint.

@@ -19,6 +19,8 @@ const (
 	// A profile leaves headroom for RampLookahead of a ramp. MinRampLookahead reaches the next publication.
 	RampLookahead    = 4_000
 	MinRampLookahead = 1_000
+	// RampPeriod exceeds the entry into an eclipse. A ramp is expected to last until the next multiple of it; see journal/ramp-of-long-jobs.md.
+	RampPeriod = 100_000
 	// A limit oscillates if it falls by more than itself over minStepDivisor, after a rise and within maxOscillationPeriod of its last fall.
 	minStepDivisor       = 16
 	maxOscillationPeriod = 60_000
@@ -40,6 +42,8 @@ type fallHistory struct {
 	fellAt, lastFall, floor int64
 	// A ramp is expected to lower the limit by rampFall in RampLookahead, until rampExpiry.
 	rampFall, rampExpiry int64
+	// The last ramp has lowered the limit by sustainedFall since rampStart. It counts as unfinished until sustainedUntil.
+	rampStart, sustainedFall, sustainedUntil int64
 	// roseAt is the first rise after the last fall. highTime is how long the one before lasted, or 0 unless the limit oscillates.
 	roseAt, highTime int64
 	// The limit has risen, and is expected to return to floor at returnAt, until returnExpiry.
@@ -54,7 +58,7 @@ func (t *LimitTrend) ObserveCell(now int64, old, cell *ledgerpb.Cell) {
 	expected, limit := telemetry.FindLimit(old.Limits, now), telemetry.FindLimit(cell.Limits, now)
 	t.power.observeLimit(now, expected.Power, limit.Power, ledger.GetPlatformLoad(cell).Power)
 	t.heat.observeLimit(now, expected.Heat, limit.Heat, ledger.GetPlatformLoad(cell).Heat)
-	t.expiry = max(t.power.rampExpiry, t.power.returnExpiry, t.heat.rampExpiry, t.heat.returnExpiry)
+	t.expiry = max(t.power.rampExpiry, t.power.returnExpiry, t.heat.rampExpiry, t.heat.returnExpiry, t.power.sustainedUntil, t.heat.sustainedUntil)
 }
 
 func (h *fallHistory) observeLimit(now, expected, limit, platformLoad int64) {
@@ -72,6 +76,9 @@ func (h *fallHistory) observeFall(now, fall int64, isStep bool) {
 	if !hasRisen && interval <= maxRampInterval {
 		// The lesser of two falls is the trend, so one deep step is no ramp.
 		h.rampFall, h.rampExpiry = min(fall, h.lastFall)*RampLookahead/interval, now+interval*3/2
+		h.sustainedFall, h.sustainedUntil = h.sustainedFall+min(fall, 2*h.lastFall), now+maxRampInterval
+	} else {
+		h.rampStart, h.sustainedFall, h.sustainedUntil = now, 0, 0
 	}
 	if hasRisen {
 		h.highTime = 0
@@ -84,7 +91,7 @@ func (h *fallHistory) observeFall(now, fall int64, isStep bool) {
 }
 
 func (h *fallHistory) observeRise(now int64) {
-	h.roseAt, h.rampExpiry = now, 0
+	h.roseAt, h.rampExpiry, h.sustainedUntil = now, 0, 0
 	h.returnAt, h.returnExpiry = now, h.fellAt+RestoreDelay
 	if h.highTime > 0 && now-h.fellAt <= maxOscillationPeriod {
 		h.returnAt, h.returnExpiry = now+h.highTime-h.highTime/minStepDivisor, now+h.highTime+RestoreDelay
@@ -101,6 +108,24 @@ func (h *fallHistory) predictRamp(now, lookahead int64) int64 {
 		return 0
 	}
 	return h.rampFall * lookahead / RampLookahead
+}
+
+// IsInRamp reports whether PredictRampEnd expects a further fall.
+func (t *LimitTrend) IsInRamp(now int64) bool {
+	return now < max(t.power.sustainedUntil, t.heat.sustainedUntil)
+}
+
+// PredictRampEnd returns by how much a ramp lowers the limits until its expected end, which is at most half of what they leave to jobs.
+func (t *LimitTrend) PredictRampEnd(now int64) timeline.Load {
+	return timeline.Load{Power: t.power.predictRampEnd(now), Heat: t.heat.predictRampEnd(now)}
+}
+
+func (h *fallHistory) predictRampEnd(now int64) int64 {
+	if now >= h.sustainedUntil {
+		return 0
+	}
+	elapsedTime := max(MinRampInterval, h.fellAt-h.rampStart)
+	return min(h.sustainedFall*(RampPeriod-elapsedTime%RampPeriod)/elapsedTime, h.floor/2)
 }
 
 // PredictReturn returns the limits to which a cell is expected to return from a rise. If
@@ -128,7 +153,7 @@ func (t *LimitTrend) FindNextChange(now int64) int64 {
 		return next
 	}
 	for _, h := range [...]*fallHistory{&t.power, &t.heat} {
-		for _, time := range [...]int64{h.rampExpiry, h.returnExpiry, min(h.returnExpiry, h.fellAt+RestoreDelay)} {
+		for _, time := range [...]int64{h.rampExpiry, h.sustainedUntil, h.returnExpiry, min(h.returnExpiry, h.fellAt+RestoreDelay)} {
 			if time > now {
 				next = min(next, time)
 			}

@@ -11,7 +11,7 @@ import (
 //
 //  1. A candidate is refitted around the whole overcommit.
 //  2. Candidates that lack the slack for that each yield a part of it to an incoming task.
-//  3. One that would otherwise lose its work gives up its finish margin.
+//  3. One that would otherwise lose its work gives up its finish margin and its optional headroom.
 func (c *Plan) postponeTasks(group []*candidateTask) {
 	c.relieveOvercommit(group, func(candidate *candidateTask) bool { return candidate.isRunning },
 		func(candidate *candidateTask) {
@@ -47,6 +47,8 @@ func (c *Plan) refitCandidate(candidate *candidateTask, finishMargin int64) {
 	demand := c.newCandidateDemand(candidate, finishMargin)
 	if finishMargin > 0 {
 		demand.Work += candidate.task.Spec.Power * min(c.extraPadding, candidate.slack/16)
+	} else {
+		demand.Headroom = demand.Headroom.Minus(demand.OptionalHeadroom)
 	}
 	c.budget.RemoveProfile(candidate.profile)
 	profile, found := c.budget.Fit(&demand, c.fit)
