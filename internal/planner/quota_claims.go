@@ -74,7 +74,7 @@ func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) 
 // listQuotaHolders returns the tasks that one reclaimQuota can evict, in the order in which it does.
 func (p *Planner) listQuotaHolders(now int64, owner *tenant) (uses []*ledgerpb.QuotaUse) {
 	if owner.quotaHolders != nil {
-		owner.quotaHolders.Scan(func(holder quotaHolder) bool {
+		p.scanQuotaVictims(owner, func(holder quotaHolder) bool {
 			task := p.state.Task(holder.id)
 			uses = append(uses, &ledgerpb.QuotaUse{
 				Amount: holder.getAmount().Encode(), Duration: holder.end - now, Priority: getQuotaPriority(task),
@@ -94,7 +94,7 @@ func (p *Planner) reclaimQuota(now int64, owner *tenant, limit ledger.QuotaAmoun
 	var victims []*ledgerpb.Task
 	var lastCause lifecycle.Cause
 	held := owner.quota.GetHeld().Plus(owner.getLeasedQuota())
-	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
+	p.scanQuotaVictims(owner, func(holder quotaHolder) bool {
 		task := p.state.Task(holder.id)
 		cause, isExceeded := quota.DescribeExcess(held, limit)
 		if !isExceeded || getQuotaPriority(task) > maxPriority {

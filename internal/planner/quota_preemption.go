@@ -105,6 +105,14 @@ func (p *Planner) indexQuotaHolders() {
 	}
 }
 
+// scanQuotaVictims visits owner.quotaHolders in order, until visit returns false. It skips the jobs on silent cells, which would go on using the quota.
+func (p *Planner) scanQuotaVictims(owner *tenant, visit func(quotaHolder) bool) {
+	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
+		task := p.state.Task(holder.id)
+		return ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell) || visit(holder)
+	})
+}
+
 // hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
 func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
 	higher := getQuotaPriority(task) + 1
@@ -132,7 +140,7 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
-	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
+	p.scanQuotaVictims(owner, func(candidate quotaHolder) bool {
 		if owner.lesseeIDs.Contains(candidate.id) || candidate.work == 0 && blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
 			return true
 		}

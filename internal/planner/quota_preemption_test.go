@@ -68,3 +68,15 @@ func TestJobThatLosesItsQuotaAfterItsEstimatedEndIsDecidedBeforeItsDeadline(t *t
 		s.checkDeferrals()
 	}
 }
+
+func TestCriticalTaskTakesNoQuotaFromAJobOnASilentCell(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 200 * watt})
+	s.submit("silent", 200, minute, hour, onPlatform("p0"))
+	s.advanceHearing(10*second, "p1-c0", "p2-c0")
+
+	s.submit("critical", 200, minute, hour, asCritical, onPlatform("p1"))
+	s.advanceHearing(second, "p1-c0", "p2-c0")
+	expectEqual(t, "power of the silent job", s.sumPower("silent"), 200)
+	expectEqual(t, "power of the critical task", s.sumPower("critical"), 0)
+}
