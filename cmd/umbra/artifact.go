@@ -17,7 +17,7 @@ import (
 
 func newArtifactCommand() *cobra.Command {
 	return addTenantFlag(newClientGroup("artifact", "Upload and manage the files that tasks use as inputs", "  umbra artifact upload scene.png",
-		newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()))
+		newArtifactUploadCommand(), newArtifactImportCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()))
 }
 
 func newArtifactUploadCommand() *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/objectstore"
 	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
@@ -36,6 +37,13 @@ was rejected.`,
 			listFiles, downloadFiles := cluster.ListOutputsWithDirectories, cluster.DownloadOutputs
 			if isState {
 				listFiles, downloadFiles = cluster.ListStateFiles, cluster.DownloadStateFiles
+			}
+			if strings.HasPrefix(outputDirectory, objectstore.Scheme) {
+				destination, err := objectstore.Open(outputDirectory)
+				if err != nil {
+					return newUsageError("%v", err)
+				}
+				outputDirectory, downloadFiles = ".", outputExporter{cluster, destination, &umbrav1.ReadOutputsRequest{CheckpointState: isState}}.exportFiles
 			}
 			if len(arguments) == 0 || !filter.isEmpty() {
 				tasks, err := selectTasks(command, cluster, arguments, filter)
@@ -65,7 +73,7 @@ was rejected.`,
 			return printOutputs(command, outputs)
 		}),
 	}
-	command.Flags().StringVarP(&outputDirectory, "output", "o", "", "`directory` to download to")
+	command.Flags().StringVarP(&outputDirectory, "output", "o", "", "`directory` to download to, or s3://BUCKET/PREFIX")
 	command.Flags().BoolVar(&isState, "state", false, "select the files of the last checkpoint instead of the outputs")
 	filter.addNameFlags(command)
 	return command
