@@ -49,7 +49,7 @@ agent sends it with its registration, so that it is recorded before the fence.
 
 ## Resumption and handoff on board
 
-`models/dispatch.pml` has the protocol, which is not implemented. Removing any of these violates it:
+`models/dispatch.pml` has the protocol, and [grants-on-board](grants-on-board.md) its implementation. Removing any of these violates it:
 
 - A fence exceeds every granted epoch.
 - A grant is adopted at most once, and only if its instance started from the ledger's present checkpoint. A rolled-back disk can use a grant twice.

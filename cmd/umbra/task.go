@@ -48,7 +48,7 @@ func newTaskExplainCommand() *cobra.Command {
 					outlook = task.Decision
 				}
 				rows.addField("Task", task.RequestId)
-				rows.addField("State", formatEnum(task.State))
+				rows.addField("State", formatState(task))
 				addDecisionFields(rows, outlook, now)
 				rows.addField("Deadline", formatTimeFrom(task.Spec.GetDeadline(), now))
 				rows.addField("Checkpoint", describeCheckpoint(task, now))

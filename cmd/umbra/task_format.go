@@ -219,7 +219,7 @@ func describeRequest(spec *umbrav1.TaskSpec) string {
 }
 
 func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
-	state := formatEnum(task.State)
+	state := formatState(task)
 	if task.Epoch > 0 && task.Cell != "" {
 		state += fmt.Sprintf(" on %s (epoch %d)", task.Cell, task.Epoch)
 	}
@@ -245,6 +245,10 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		decision.Window = nil // It is only what was planned.
 	}
 	addDecisionFields(rows, decision, now)
+	if dispatch := task.Dispatch; dispatch != nil {
+		rows.addField("Dispatched for", formatTimeFrom(dispatch.Start, now))
+		rows.addField("Partner", dispatch.PartnerCell)
+	}
 	if move := task.Move; move != nil && move.TargetCell != "" {
 		rows.addField("Move", fmt.Sprintf("to %s, begun %s", move.TargetCell, formatDistance(move.StartedAt, now)))
 	} else if move != nil {
@@ -276,9 +280,17 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	}
 }
 
+// formatState tells a dispatched job that has yet to begin from one that has lost its power.
+func formatState(task *umbrav1.Task) string {
+	if task.State == umbrav1.TaskState_TASK_STATE_SUSPENDED && task.Dispatch != nil && task.StartedAt == nil {
+		return "DISPATCHED"
+	}
+	return formatEnum(task.State)
+}
+
 // describeStatus returns one line on a task's state and its cause.
 func describeStatus(task *umbrav1.Task) string {
-	status, decision := formatEnum(task.State), task.Decision
+	status, decision := formatState(task), task.Decision
 	switch task.State {
 	case umbrav1.TaskState_TASK_STATE_SUCCEEDED, umbrav1.TaskState_TASK_STATE_CANCELLED:
 		return status

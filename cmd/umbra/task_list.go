@@ -51,7 +51,7 @@ var taskHeaders = []any{"TENANT", "ID", "STATE", "CELL", "POWER", "DEADLINE", "C
 func formatTaskRow(task *umbrav1.Task) []any {
 	now := time.Now()
 	return []any{
-		task.Tenant, task.RequestId, formatEnum(task.State), task.Cell, units.FormatWatts(task.Spec.GetPowerWatts()),
+		task.Tenant, task.RequestId, formatState(task), task.Cell, units.FormatWatts(task.Spec.GetPowerWatts()),
 		formatDistance(task.Spec.GetDeadline(), now), formatDistance(task.Checkpoint.GetCommittedAt(), now),
 		formatEnum(task.Decision.GetOutcome()), formatEnum(task.Decision.GetReason().GetCode()),
 	}

@@ -100,5 +100,6 @@ func newReading(cell *umbrav1.CellTelemetry) *umbrav1.CellReading {
 		SafetyHeatMilliwatts:   toMilliwatts(cell.SafetyHeatWatts),
 		BackplaneBitsPerSecond: cell.BackplaneBitsPerSecond,
 		TransferHeatMilliwatts: toMilliwatts(cell.TransferHeatWatts),
+		Degraded:               cell.Degraded,
 	}
 }

@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
@@ -33,7 +38,7 @@ type cell struct {
 	flowControl    flowControl
 	// measurements maps a checkpoint.MeasurementRequest to its *measurement.
 	measurements sync.Map
-	// session is set before the first update arrives, and so before any report or operation.
+	// session is set before the first update arrives, and so before any report. A stored schedule runs without it.
 	session *session
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
 	pendingDraw   core.Draw
@@ -63,6 +68,8 @@ type cell struct {
 	allowance  allowance
 	cancels    map[*core.Operation]context.CancelFunc
 	workspaces map[uint64]*workspace
+	// inputSources is by task id; see taskInputNetwork. Its values are immutable.
+	inputSources map[uint64]*agentpb.InputSources
 	// advanced, if not nil, is closed by the next advanceCore.
 	advanced chan struct{}
 }
@@ -71,7 +78,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c := &cell{
 		agent: a, name: name, platform: platform, directory: filepath.Join(a.DataDirectory, "cells", name),
 		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerIndex: -1,
-		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{},
+		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{}, inputSources: map[uint64]*agentpb.InputSources{},
 	}
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
@@ -79,7 +86,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), inputBudget{c})
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		OpenInput: c.inputCache.OpenForPeer, CheckImage: c.checkImage, AwaitStaging: c.awaitStaging, MeasureArtifact: c.measureArtifact,
-		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
+		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived, AcceptHandoff: c.acceptHandoff,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
@@ -89,11 +96,25 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	for _, id := range storedObjects {
 		config.StoredObjects = append(config.StoredObjects, uint64(id))
 	}
+	stored, clockOffset := c.loadSchedule()
+	config.Schedule = stored.GetSchedule()
+	maps.Copy(c.inputSources, stored.GetInputSources())
 	c.core = core.NewCell(config, c)
-	return c, errors.Join(err, recoveryErr, c.inputCache.Clear())
+	c.core.SetClockOffset(clockOffset)
+	return c, errors.Join(err, recoveryErr, c.inputCache.Reopen(stored.GetCachedInputs()))
 }
 
 func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }
+
+// getDialedSession returns the cell's session, or an error unless that has dialed a server.
+func (c *cell) getDialedSession() (*session, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session == nil || c.session.connection.Load() == nil {
+		return nil, status.Errorf(codes.Unavailable, "cell %s has reached no server since its agent started", c.name)
+	}
+	return c.session, nil
+}
 
 // applyInput passes input to the core, and lets the core act.
 func (c *cell) applyInput(input func(now int64)) {
@@ -127,7 +148,7 @@ func (c *cell) advanceCore(now int64) {
 		reading.Power, reading.Heat = 0, 0
 	}
 	c.core.SetReading(reading)
-	if c.session != nil {
+	if c.session != nil && c.session.clock.getOffset() != 0 {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
 	c.core.SetRecentBytes(max(c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)))

@@ -27,6 +27,7 @@ const (
 //	exits.log                  the exits that the ledger may not show yet
 //	history-v1                 what a restore would ask of the cells
 //	cells/CELL/probe           written and removed by a probe of the disk
+//	cells/CELL/schedule-v1     the schedule, while the cell is out of contact
 //	cells/CELL/scrubbed        the id of the object that the scrub read last
 //	cells/CELL/store/OBJECT/   the chunk store
 //	cells/CELL/jobs/TASK/      the directories of an instance; removed at each start, unless it has an exitRecord

@@ -3,16 +3,12 @@ package agent
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
-	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -56,7 +52,7 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 	if digest == *savedDigest {
 		return nil
 	}
-	err := durable.WriteFile(filepath.Join(a.DataDirectory, historyFileName), append(content.Bytes(), digest[:]...), 0o600)
+	err := writeDigestedFile(filepath.Join(a.DataDirectory, historyFileName), content.Bytes())
 	if err == nil {
 		*savedDigest = digest
 	}
@@ -65,19 +61,8 @@ func (a *agent) saveHistory(savedDigest *[sha256.Size]byte) error {
 
 // readHistory calls visit for each of the agent's cells in the file of saveHistory, if there is one.
 func (a *agent) readHistory(visit func(c *cell, entry *agentpb.SessionRequest, history *ledgerpb.InventoryReport)) error {
-	path := filepath.Join(a.DataDirectory, historyFileName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	length := max(0, len(content)-sha256.Size)
-	if digest := sha256.Sum256(content[:length]); !bytes.Equal(digest[:], content[length:]) {
-		return fmt.Errorf("%s does not match its checksum", path)
-	}
-	for reader := bytes.NewReader(content[:length]); err == nil && reader.Len() > 0; {
+	content, err := readDigestedFile(filepath.Join(a.DataDirectory, historyFileName))
+	for reader := bytes.NewReader(content); err == nil && reader.Len() > 0; {
 		entry := &agentpb.SessionRequest{}
 		err = protodelim.UnmarshalOptions{MaxSize: int64(len(content))}.UnmarshalFrom(reader, entry)
 		for _, numbered := range entry.Reports {

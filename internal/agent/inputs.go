@@ -76,12 +76,12 @@ func (c *cell) awaitStaging(ctx context.Context, id checkpoint.ObjectID) error {
 }
 
 // reserveUnpackedBytes waits until the ledger reserves byteCount for the unpacked inputs of task. If this
-// cell lacks that storage, the planner fences the instance, which cancels ctx. The target of a move cannot ask.
+// cell lacks that storage, the planner fences the instance, which cancels ctx. The target of a move cannot ask, nor can a job before its start.
 func (w *workspace) reserveUnpackedBytes(ctx context.Context, task *ledgerpb.Task, byteCount int64) error {
 	c := w.cell
 	if byteCount <= task.Spec.UnpackedBytes {
 		return w.acquireTransitStorage(ctx, task)
-	} else if task.Cell != c.name {
+	} else if task.Cell != c.name || w.isStagingArrival {
 		return fmt.Errorf("%w: the inputs unpack to %d bytes, and unpacked_bytes=%d", errUnreserved, byteCount, task.Spec.UnpackedBytes)
 	}
 	c.applyInput(func(int64) { c.core.RequestUnpackedBytes(task.Id, task.Epoch, byteCount) })
@@ -125,13 +125,13 @@ func getSourceVersion(source *agentpb.InputSource) checkpoint.Version {
 	return checkpoint.Version{Epoch: source.Epoch, Sequence: source.Sequence}
 }
 
-func (n inputNetwork) newClient() agentpb.InputServiceClient {
-	return agentpb.NewInputServiceClient(n.cell.session.connection.Load())
-}
-
 func (n inputNetwork) LocateInputs(ctx context.Context, request *agentpb.LocateInputsRequest) ([]*agentpb.InputSource, error) {
 	request.Cell, request.Platform = n.cell.name, n.cell.platform
-	response, err := n.newClient().LocateInputs(ctx, request)
+	s, err := n.cell.getDialedSession()
+	if err != nil {
+		return nil, err
+	}
+	response, err := agentpb.NewInputServiceClient(s.connection.Load()).LocateInputs(ctx, request)
 	return response.GetSources(), err
 }
 

@@ -43,6 +43,12 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		}
 	case core.OperationAwaitStaging:
 		err = c.transport.AwaitStaging(ctx, checkpoint.Peer{Name: operation.Task.Move.Target}, checkpoint.ObjectID(operation.ID))
+	case core.OperationSync:
+		err = c.agent.exits.flush(0)
+	case core.OperationOffer:
+		err = c.offerHandoff(ctx, operation)
+	case core.OperationStoreSchedule:
+		err = c.storeSchedule(operation)
 	case core.OperationCheck:
 		err = c.checkCopy(ctx, operation)
 	case core.OperationFetch:

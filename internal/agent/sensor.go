@@ -210,7 +210,7 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 		c.setReading(core.Reading{
 			Power:    max(0, subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts)-overheadPower),
 			Heat:     max(0, subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts)-overheadHeat),
-			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts,
+			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts, IsDegraded: sensed.Degraded,
 		})
 	}
 }

@@ -141,7 +141,11 @@ func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, 
 	if address := cmp.Or(proxyAddress, target.Address); address != "" {
 		return c.dialAddress(ctx, target.Name, address, proxyAddress != "", proxyKey)
 	}
-	return c.session.dialCell(ctx, target.Name, func(address string) (net.Conn, error) { return c.dialAddress(ctx, target.Name, address, false, nil) })
+	s, err := c.getDialedSession()
+	if err != nil {
+		return nil, err
+	}
+	return s.dialCell(ctx, target.Name, func(address string) (net.Conn, error) { return c.dialAddress(ctx, target.Name, address, false, nil) })
 }
 
 func (c *cell) dialAddress(ctx context.Context, targetCell, address string, isProxy bool, proxyKey []byte) (net.Conn, error) {

@@ -89,7 +89,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	w := &workspace{cell: c, taskID: taskID, directory: directory, initialShortageCount: c.shortageCount.Load(), exited: wait.NewSignal()}
 	w.job = locateDirectories(directory)
 	w.job.Host = w
-	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c})
+	w.staging = inputs.NewStaging(c.inputCache, taskInputNetwork{inputNetwork{c}, taskID})
 	w.state, w.result = checkpoint.NewSource(w.job.StateDirectory), checkpoint.NewSource(w.job.ResultDirectory)
 	w.restorers = [...]*checkpoint.Restorer{
 		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.StateTree, w.job.StateDirectory),
@@ -118,6 +118,9 @@ func (c *cell) removeWorkspaces() (err error) {
 		if !w.hasUnstoredResult && !w.hasResultRecord { // The next process stores or repairs it.
 			err = errors.Join(err, w.remove(w.instance != nil && w.job.Task.Spec.Exec != nil))
 		}
+	}
+	if c.core.HasStoredSchedule() { // The next process resumes its jobs.
+		return err
 	}
 	return errors.Join(err, c.inputCache.Clear())
 }
@@ -155,6 +158,9 @@ func (w *workspace) prepareDriver(operation *core.Operation) {
 func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*ledgerpb.Content, error) {
 	c := w.cell
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
+	if w.arrival.GetRequeueCount() != task.RequeueCount { // A requeue may have replaced an input.
+		w.staging.Release()
+	}
 	restored, err := w.restoreDirectories(ctx, ledger.GetResumePoint(task))
 	if err == nil {
 		w.lastVersion = getVersion(restored)
@@ -214,7 +220,6 @@ func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Chec
 		restored, w.resumePoint = describeSnapshot(snapshot), resumePoint
 	} else {
 		// The task starts from nothing, so what a failed move has prepared or a failed removal has left is void.
-		w.staging.Release()
 		err = filetree.Remove(w.directory)
 	}
 	outputDirectory := filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName)
@@ -232,7 +237,11 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 	if keepsLogs {
 		err = c.keepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}
-	c.applyInput(func(int64) { delete(c.workspaces, w.taskID) })
+	c.applyInput(func(int64) {
+		if delete(c.workspaces, w.taskID); !c.core.HasClaim(w.taskID) {
+			delete(c.inputSources, w.taskID)
+		}
+	})
 	return errors.Join(err, filetree.Remove(w.directory))
 }
 

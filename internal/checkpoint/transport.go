@@ -72,6 +72,8 @@ type TransportConfig struct {
 	// AwaitStaging, if set, waits until this cell has staged the inputs of a task that moves here, or returns why it could not.
 	// The error wraps ErrNotFound if no other cell could either.
 	AwaitStaging func(context.Context, ObjectID) error
+	// AcceptHandoff, if set, takes the offer of the named peer, or returns why it does not.
+	AcceptHandoff func(peerName string, offer []byte) error
 	// MeasureArtifact, if set, begins or polls the measurement of a stored artifact.
 	MeasureArtifact func(context.Context, MeasurementRequest) (Measurement, error)
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
@@ -289,6 +291,8 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 		return accepted.acceptImageCheck(s, hello.ImageRequirements)
 	case hello.Operation == pb.Operation_OPERATION_AWAIT_STAGING && t.config.AwaitStaging != nil:
 		return accepted.acceptStagingWait(s)
+	case hello.Operation == pb.Operation_OPERATION_OFFER_HANDOFF && t.config.AcceptHandoff != nil:
+		return t.acceptHandoff(s, hello.HandoffOffer)
 	case hello.Operation == pb.Operation_OPERATION_MEASURE_ARTIFACT && t.config.MeasureArtifact != nil:
 		return accepted.acceptMeasurement(s, hello.IsImage)
 	case hello.Operation == pb.Operation_OPERATION_JOIN:

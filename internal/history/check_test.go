@@ -317,6 +317,11 @@ var violatingHistories = []struct {
 	{RuleLatePublication, "slow commit", func(f *fixture) { f.others = []Record{{Publications: []Publication{{second, 7 * second, 1, "p1-c0"}}}} }},
 
 	{RuleEpochOrder, "move keeps the epoch", func(f *fixture) { f.getJob(2).Epoch = 1 }},
+	{RuleEpochOrder, "move takes a granted epoch", func(f *fixture) { f.getJob(1).Grants = Grants{2, 3, "p0-c1"} }},
+	{RuleUnissuedInstance, "partner starts before its source stops", func(f *fixture) {
+		f.getJob(1).Grants = Grants{HandoffEpoch: 2, Partner: "p1-c0"}
+		f.events = append(f.events, JobEvent{TaskKey: jobKey, Version: Version{Epoch: 1}, Kind: JobStopped, Time: 30 * second, Cell: "p0-c0"})
+	}},
 	{RuleStaleCommit, "fenced instance checkpoints", func(f *fixture) { f.getJob(3).Checkpoint.Version = Version{1, 3} }},
 	{RuleStaleCommit, "fenced instance completes", func(f *fixture) { f.getEvent(JobExited, "p1-c0", Version{2, 3}).Epoch = 1 }},
 	{RuleUnissuedInstance, "start on another cell", func(f *fixture) { f.getEvent(JobStarted, "p1-c0", Version{2, 2}).Cell = "p1-c1" }},

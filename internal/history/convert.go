@@ -94,6 +94,7 @@ func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
 		Reservation: convertAll(task.Reservation, c.convertSegment),
 		MoveTarget:  task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
+		Grants:       Grants{task.Dispatch.GetResetEpoch(), task.Dispatch.GetHandoffEpoch(), task.Dispatch.GetPartnerCell()},
 		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task),
 		Checkpoint: convertCheckpoint(task.Checkpoint), Points: convertAll(task.RecoveryPoints, convertCheckpoint),
 	}

@@ -17,6 +17,7 @@ func (t *taskChecker) checkInstances() {
 	previous := &Revision{}
 	for _, revision := range t.Revisions {
 		t.checkEpoch(previous, revision)
+		t.checkGrantedEpoch(previous, revision)
 		t.checkPoints(previous, revision)
 		t.checkCommittedOutputs(previous, revision)
 		t.checkEndedJob(previous, revision)
@@ -45,6 +46,7 @@ func (t *taskChecker) checkInstances() {
 		case JobStarted:
 			t.checkStart(event)
 			t.checkEarliestStart(event)
+			t.checkPartnerStart(event)
 		case JobCopyReleased:
 			t.checkRelease(event)
 		}
@@ -59,7 +61,7 @@ func (t *taskChecker) checkEpoch(previous, revision *Revision) {
 			revision.State, revision.Cell, revision.Epoch, previous.State, previous.Cell, previous.Epoch)
 	}
 	checkpoint := revision.GetResumePoint()
-	if isTransfer && checkpoint.HasState && !slices.Contains(checkpoint.Holders, revision.Cell) {
+	if isTransfer && checkpoint.HasState && !slices.Contains(checkpoint.Holders, revision.Cell) && !t.IsHandoffWithoutState(previous, revision) {
 		t.report(RuleUnverifiedCopy, revision.Received, "the job moved to %s, but the holders of checkpoint %v are %v",
 			revision.Cell, checkpoint.Version, checkpoint.Holders)
 	}
@@ -181,6 +183,9 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 // checkStart checks that the ledger issued the instance, and that it resumed from the resume point that came with its epoch.
 func (t *taskChecker) checkStart(start *JobEvent) {
 	issuer := t.findIssuer(start.Epoch)
+	if issuer == nil && t.findGrantor(start) != nil {
+		return // The ledger has not adopted the instance, which therefore commits nothing.
+	}
 	if issuer == nil || issuer.Cell != start.Cell {
 		t.report(RuleUnissuedInstance, start.Time, "an instance started on %s under epoch %d, which the ledger did not issue to that cell", start.Cell, start.Epoch)
 		return

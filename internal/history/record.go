@@ -242,6 +242,7 @@ type TaskRecord struct {
 	RequeueCount uint32        `json:"requeue_count,omitempty"`
 	// Dependencies has all of them while the task is started, and the one that it was rejected for.
 	Dependencies []string `json:"dependencies,omitempty"`
+	Grants       Grants   `json:"grants,omitzero"`
 }
 
 // Segment is a constant reservation over [Start, End).

@@ -14,7 +14,7 @@ func (t *taskChecker) checkCommittedOutputs(previous, revision *Revision) {
 // The report of an exit races with the ledger's decisions, so it has GracePeriod to commit.
 func (t *taskChecker) checkEndedJob(previous, revision *Revision) {
 	isDiscarded := revision.Epoch != previous.Epoch || revision.State == StatePending || revision.State == StateRejected
-	if !previous.IsStarted() || !isDiscarded || revision.State == StateCancelled {
+	if !previous.IsStarted() || !isDiscarded || revision.State == StateCancelled || previous.IsHandoff(&revision.TaskRecord) {
 		return
 	}
 	exit := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobExited && event.Epoch == previous.Epoch })
@@ -27,12 +27,12 @@ func (t *taskChecker) checkEndedJob(previous, revision *Revision) {
 // checkHandoff checks that a move fences its source only with a version that the source saved for it (P3).
 func (t *taskChecker) checkHandoff(previous, revision *Revision) {
 	isTransfer := previous.IsStarted() && revision.IsStarted() && revision.Cell != previous.Cell
-	if version := revision.GetResumePoint().Version; isTransfer && !previous.GetResumePoint().precedes(version) {
+	if version := revision.GetResumePoint().Version; isTransfer && !previous.GetResumePoint().precedes(version) && !t.IsHandoffWithoutState(previous, revision) {
 		t.report(RuleWorkDiscarded, revision.Received, "the job moved from %s to %s with the old version %v, expected a final one", previous.Cell, revision.Cell, version)
 	}
 }
 
-// checkCollection checks that an instance which has succeeded without a start commits the success of the last one that ran, on the same cell (P3).
+// checkCollection checks that an instance which has succeeded without a start commits the success of the last one that ran, on the same cell or its partner (P3).
 func (t *taskChecker) checkCollection(previous, revision *Revision) {
 	isStart := func(event *JobEvent) bool { return event.Kind == JobStarted && event.Epoch == revision.Epoch }
 	if findFirst(t.Events, isStart) != nil || !t.requiresEvidence(previous.Cell, revision) {
@@ -42,7 +42,7 @@ func (t *taskChecker) checkCollection(previous, revision *Revision) {
 		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch {
 			continue
 		}
-		if earlier.Cell != previous.Cell {
+		if earlier.Cell != previous.Cell && earlier.Grants.Partner != previous.Cell {
 			t.report(RuleStaleCommit, revision.Received, "epoch %d committed a result on %s without a start, after the instance of epoch %d on %s",
 				revision.Epoch, previous.Cell, earlier.Epoch, earlier.Cell)
 			return

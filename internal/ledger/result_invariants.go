@@ -26,7 +26,7 @@ func checkResult(old, task *ledgerpb.Task) error {
 	if count := GetResumePoint(task).GetOutputsAheadCount(); count > 0 && !IsFinished(task) {
 		return fmt.Errorf("the resume point of an unfinished task has outputs_ahead_count=%d: %w", count, ErrMalformed)
 	}
-	if HasJobExited(task) && (!IsStarted(task) || task.Epoch != old.GetEpoch() && !IsCollecting(task)) {
+	if HasJobExited(task) && (!IsStarted(task) || task.Epoch != old.GetEpoch() && !IsCollecting(task) && !IsAdoption(old, task)) {
 		return fmt.Errorf("PHASE_EXITED is set without the instance of epoch=%d: %w", old.GetEpoch(), ErrEpochMismatch)
 	}
 	hasEnded := HasJobExited(task) || HasJobExited(old) && task.Epoch == old.Epoch

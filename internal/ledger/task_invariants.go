@@ -30,7 +30,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkPhase(old, task)); err != nil {
+	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), checkPhase(old, task)); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
@@ -120,7 +120,10 @@ func (s *State) checkReservation(transaction *ledgerpb.Transaction, cellName str
 
 // GetNextEpoch returns the epoch that follows that of task, which may be nil.
 func (s *State) GetNextEpoch(task *ledgerpb.Task) uint64 {
-	return cmp.Or(task.GetEpoch(), s.policy.EpochFloor) + 1
+	if task.GetEpoch() == 0 {
+		return s.policy.EpochFloor + 1
+	}
+	return GetSuccessorEpoch(task)
 }
 
 // checkEpoch requires a new epoch whenever an instance is created or fenced. A
@@ -135,18 +138,20 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	case IsFinished(task):
 		// The transaction may fence the instance before it finds that the task cannot go on.
 		if wasStarted && task.Epoch > old.Epoch {
-			expectedEpoch++
+			expectedEpoch = GetSuccessorEpoch(old)
 		}
+	case IsAdoption(old, task):
+		return nil
 	case wasStarted != IsStarted(task):
 		expectedEpoch = s.GetNextEpoch(old)
 	case wasStarted && task.Cell != old.Cell:
-		expectedEpoch++
+		expectedEpoch = GetSuccessorEpoch(old)
 		if task.Cell != old.Move.GetTarget() || !IsNewCheckpoint(old, task) && !isHandedOffAsPoint(old, task) {
 			return fmt.Errorf("from %q to %q: %w", old.Cell, task.Cell, ErrUnverifiedTransfer)
 		}
 	case wasStarted && task.Epoch > old.Epoch:
 		// A restart on the same cell.
-		expectedEpoch++
+		expectedEpoch = GetSuccessorEpoch(old)
 	}
 	if task.Epoch != expectedEpoch {
 		return fmt.Errorf("epoch=%d, expected %d: %w", task.Epoch, expectedEpoch, ErrEpochMismatch)

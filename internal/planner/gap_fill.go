@@ -1,6 +1,7 @@
 package planner
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
@@ -60,7 +61,7 @@ func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	return true
 }
 
-// dispatchCellTasks gives a dispatch to each instance on the cell, and an instance to each window that its horizon covers.
+// dispatchCellTasks gives a dispatch and a partner to each instance on the cell, and an instance to each window that its horizon covers.
 func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 	for old := range p.state.RereadTasks(cell.Tasks()) {
 		switch {
@@ -69,6 +70,11 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 			task := lifecycle.CopyTask(old)
 			task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: min(now, task.StartedAt)}
 			_ = p.committer.CommitTasks(now, task)
+		case old.Phase == ledger.PhaseActive && !p.hasUsablePartner(old):
+			task := lifecycle.CopyTask(old)
+			if transaction := p.committer.NewTransaction(now, task); p.assignPartner(transaction, task) {
+				_ = p.committer.Commit(transaction)
+			}
 		case ledger.HasAdvanceReservation(old) && p.canDispatch(now, old, cell, old.Reservation[0].Start):
 			if _, isBlocked := p.checkStart(old); !isBlocked {
 				task := lifecycle.CopyTask(old)
@@ -80,6 +86,11 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 			}
 		}
 	}
+}
+
+// recallDispatch returns old to the backlog if its job has not begun, and so has nothing to move. It reports whether it did.
+func (p *Planner) recallDispatch(now int64, old *ledgerpb.Task) bool {
+	return ledger.AwaitsStart(old, now) && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
 }
 
 // canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint at once.

@@ -157,6 +157,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	gaps.CompleteTransaction(p.state, transaction)
+	p.grantEpochs(transaction)
 	p.replicas.CompleteTransaction(transaction)
 	for _, task := range transaction.Tasks {
 		task.Phase = ledger.ComputePhase(task)
@@ -297,6 +298,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.completeStop(now, report.Cell, kind.Stop)
 	case *ledgerpb.Report_MissingResult:
 		return p.liveness.RecordMissingResult(now, report.Cell, kind.MissingResult)
+	case *ledgerpb.Report_Claim:
+		return p.decideClaim(now, report.Cell, kind.Claim)
 	case *ledgerpb.Report_Exit:
 		return p.recordExit(now, report.Cell, kind.Exit)
 	case *ledgerpb.Report_Checkpoint:

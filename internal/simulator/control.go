@@ -100,6 +100,9 @@ func (s *Simulator) applyRecord(record journalRecord) error {
 		if err == nil {
 			s.cells[cellIndex].isDegraded = record.IsDegraded
 			s.invalidateForecast(cellIndex)
+			if session := s.cells[cellIndex].session; session != nil {
+				session.queueReading(cellIndex)
+			}
 		}
 		return err
 	}

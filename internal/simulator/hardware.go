@@ -80,7 +80,7 @@ func (s *Simulator) takeReadings(session *session) []*umbrav1.CellReading {
 			Cell: cell.name, PowerLimitMilliwatts: cell.limits.PowerMilliwatts, HeatLimitMilliwatts: cell.limits.HeatMilliwatts,
 			SafetyPowerMilliwatts: scenario.ToMilliwatts(fleet.SafetyPowerWatts), SafetyHeatMilliwatts: scenario.ToMilliwatts(fleet.SafetyHeatWatts),
 			BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatMilliwatts: scenario.ToMilliwatts(fleet.TransferHeatWatts),
-			CorePowerMilliwatts: s.getCoreMilliwatts(), SafetyShareIncludesAgent: true,
+			CorePowerMilliwatts: s.getCoreMilliwatts(), SafetyShareIncludesAgent: true, Degraded: cell.isDegraded,
 		})
 	}
 	clear(session.changedCells)

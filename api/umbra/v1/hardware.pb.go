@@ -337,8 +337,10 @@ type CellReading struct {
 	// True if the safety share includes the agent's overhead of 2 W of power and 3 W
 	// of heat. Otherwise the cell reserves that overhead besides the share.
 	SafetyShareIncludesAgent bool `protobuf:"varint,10,opt,name=safety_share_includes_agent,json=safetyShareIncludesAgent,proto3" json:"safety_share_includes_agent,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// As in CellTelemetry. Out of contact, the agent then hands its dispatched jobs to their partners.
+	Degraded      bool `protobuf:"varint,420,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReading) Reset() {
@@ -437,6 +439,13 @@ func (x *CellReading) GetUnavailable() bool {
 func (x *CellReading) GetSafetyShareIncludesAgent() bool {
 	if x != nil {
 		return x.SafetyShareIncludesAgent
+	}
+	return false
+}
+
+func (x *CellReading) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
 	}
 	return false
 }
@@ -808,7 +817,7 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
-	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\x83\x04\n" +
+	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xa0\x04\n" +
 	"\vCellReading\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
@@ -820,7 +829,8 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x15core_power_milliwatts\x18\b \x01(\x03R\x13corePowerMilliwatts\x12 \n" +
 	"\vunavailable\x18\t \x01(\bR\vunavailable\x12=\n" +
 	"\x1bsafety_share_includes_agent\x18\n" +
-	" \x01(\bR\x18safetyShareIncludesAgent\"\xaa\x02\n" +
+	" \x01(\bR\x18safetyShareIncludesAgent\x12\x1b\n" +
+	"\bdegraded\x18\xa4\x03 \x01(\bR\bdegraded\"\xaa\x02\n" +
 	"\bCellDraw\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
 	"\x14job_power_milliwatts\x18\x02 \x01(\x03R\x12jobPowerMilliwatts\x12.\n" +

@@ -1110,6 +1110,78 @@ func (x *Input) GetTask() string {
 	return ""
 }
 
+// Dispatch is what has been committed ahead for an instance whose platform has a planned gap.
+type Dispatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the job starts by its reservation. Spare power may start it earlier.
+	Start *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// The epoch under which the task's cell may resume the job after a reset, or 0.
+	ResetEpoch uint64 `protobuf:"varint,2,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
+	// The cell that continues the job if the task's cell degrades out of contact, and the epoch that it would have. Empty for none.
+	PartnerCell   string `protobuf:"bytes,3,opt,name=partner_cell,json=partnerCell,proto3" json:"partner_cell,omitempty"`
+	HandoffEpoch  uint64 `protobuf:"varint,4,opt,name=handoff_epoch,json=handoffEpoch,proto3" json:"handoff_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispatch) Reset() {
+	*x = Dispatch{}
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispatch) ProtoMessage() {}
+
+func (x *Dispatch) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispatch.ProtoReflect.Descriptor instead.
+func (*Dispatch) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Dispatch) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Dispatch) GetResetEpoch() uint64 {
+	if x != nil {
+		return x.ResetEpoch
+	}
+	return 0
+}
+
+func (x *Dispatch) GetPartnerCell() string {
+	if x != nil {
+		return x.PartnerCell
+	}
+	return ""
+}
+
+func (x *Dispatch) GetHandoffEpoch() uint64 {
+	if x != nil {
+		return x.HandoffEpoch
+	}
+	return 0
+}
+
 // Verdict is an approver's answer.
 type Verdict struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1123,7 +1195,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1207,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1220,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1188,7 +1260,7 @@ type Reason struct {
 
 func (x *Reason) Reset() {
 	*x = Reason{}
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1272,7 @@ func (x *Reason) String() string {
 func (*Reason) ProtoMessage() {}
 
 func (x *Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1285,7 @@ func (x *Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reason.ProtoReflect.Descriptor instead.
 func (*Reason) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reason) GetCode() ReasonCode {
@@ -1274,7 +1346,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1358,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1371,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Window) GetStart() *timestamppb.Timestamp {
@@ -1342,7 +1414,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1426,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1439,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1402,7 +1474,7 @@ type Suggestion struct {
 
 func (x *Suggestion) Reset() {
 	*x = Suggestion{}
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1486,7 @@ func (x *Suggestion) String() string {
 func (*Suggestion) ProtoMessage() {}
 
 func (x *Suggestion) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1499,7 @@ func (x *Suggestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suggestion.ProtoReflect.Descriptor instead.
 func (*Suggestion) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Suggestion) GetPowerWatts() float64 {
@@ -1463,7 +1535,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1547,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1560,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1567,7 +1639,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1651,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1664,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Segment) GetStart() *timestamppb.Timestamp {
@@ -1646,7 +1718,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1730,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1743,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetEpoch() uint64 {
@@ -1743,7 +1815,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1827,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1840,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Output) GetName() string {
@@ -1807,7 +1879,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_umbra_v1_task_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1891,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1904,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1879,7 +1951,7 @@ type Prediction struct {
 
 func (x *Prediction) Reset() {
 	*x = Prediction{}
-	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1963,7 @@ func (x *Prediction) String() string {
 func (*Prediction) ProtoMessage() {}
 
 func (x *Prediction) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1976,7 @@ func (x *Prediction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prediction.ProtoReflect.Descriptor instead.
 func (*Prediction) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prediction) GetDuration() *durationpb.Duration {
@@ -2002,13 +2074,15 @@ type Task struct {
 	Leased bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
 	// The devices of cell that the instance uses.
 	DeviceIndexes []uint32 `protobuf:"varint,520,rep,packed,name=device_indexes,json=deviceIndexes,proto3" json:"device_indexes,omitempty"`
+	// Set while the instance may start and continue out of contact.
+	Dispatch      *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_umbra_v1_task_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2094,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2107,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{16}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Task) GetTenant() string {
@@ -2295,6 +2369,13 @@ func (x *Task) GetDeviceIndexes() []uint32 {
 	return nil
 }
 
+func (x *Task) GetDispatch() *Dispatch {
+	if x != nil {
+		return x.Dispatch
+	}
+	return nil
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
@@ -2370,7 +2451,13 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04task\x18\x03 \x01(\tR\x04task\"|\n" +
+	"\x04task\x18\x03 \x01(\tR\x04task\"\xa5\x01\n" +
+	"\bDispatch\x120\n" +
+	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12\x1f\n" +
+	"\vreset_epoch\x18\x02 \x01(\x04R\n" +
+	"resetEpoch\x12!\n" +
+	"\fpartner_cell\x18\x03 \x01(\tR\vpartnerCell\x12#\n" +
+	"\rhandoff_epoch\x18\x04 \x01(\x04R\fhandoffEpoch\"|\n" +
 	"\aVerdict\x12\x1a\n" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x129\n" +
@@ -2451,7 +2538,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xff\r\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xb0\x0e\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2498,7 +2585,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
 	"\x06leased\x18] \x01(\bR\x06leased\x12&\n" +
-	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexesB\f\n" +
+	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexes\x12/\n" +
+	"\bdispatch\x18\xa4\x03 \x01(\v2\x12.umbra.v1.DispatchR\bdispatchB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -2595,7 +2683,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
@@ -2609,92 +2697,95 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(*SyntheticJob)(nil),          // 9: umbra.v1.SyntheticJob
 	(*ExecJob)(nil),               // 10: umbra.v1.ExecJob
 	(*Input)(nil),                 // 11: umbra.v1.Input
-	(*Verdict)(nil),               // 12: umbra.v1.Verdict
-	(*Reason)(nil),                // 13: umbra.v1.Reason
-	(*Window)(nil),                // 14: umbra.v1.Window
-	(*Change)(nil),                // 15: umbra.v1.Change
-	(*Suggestion)(nil),            // 16: umbra.v1.Suggestion
-	(*Decision)(nil),              // 17: umbra.v1.Decision
-	(*Segment)(nil),               // 18: umbra.v1.Segment
-	(*Checkpoint)(nil),            // 19: umbra.v1.Checkpoint
-	(*Output)(nil),                // 20: umbra.v1.Output
-	(*Move)(nil),                  // 21: umbra.v1.Move
-	(*Prediction)(nil),            // 22: umbra.v1.Prediction
-	(*Task)(nil),                  // 23: umbra.v1.Task
-	nil,                           // 24: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 25: umbra.v1.TaskSpec.RequirementsEntry
-	nil,                           // 26: umbra.v1.TaskSpec.ResourcesEntry
-	nil,                           // 27: umbra.v1.ExecJob.EnvEntry
-	nil,                           // 28: umbra.v1.ExecJob.SecretsEntry
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*Dispatch)(nil),              // 12: umbra.v1.Dispatch
+	(*Verdict)(nil),               // 13: umbra.v1.Verdict
+	(*Reason)(nil),                // 14: umbra.v1.Reason
+	(*Window)(nil),                // 15: umbra.v1.Window
+	(*Change)(nil),                // 16: umbra.v1.Change
+	(*Suggestion)(nil),            // 17: umbra.v1.Suggestion
+	(*Decision)(nil),              // 18: umbra.v1.Decision
+	(*Segment)(nil),               // 19: umbra.v1.Segment
+	(*Checkpoint)(nil),            // 20: umbra.v1.Checkpoint
+	(*Output)(nil),                // 21: umbra.v1.Output
+	(*Move)(nil),                  // 22: umbra.v1.Move
+	(*Prediction)(nil),            // 23: umbra.v1.Prediction
+	(*Task)(nil),                  // 24: umbra.v1.Task
+	nil,                           // 25: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 26: umbra.v1.TaskSpec.RequirementsEntry
+	nil,                           // 27: umbra.v1.TaskSpec.ResourcesEntry
+	nil,                           // 28: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 29: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	29, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	30, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	30, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	31, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	29, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	30, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	24, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	30, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	31, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	25, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
 	11, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	29, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	30, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
 	9,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
 	10, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
 	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	29, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	30, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
 	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
-	25, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
-	26, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
-	29, // 15: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
-	27, // 16: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	28, // 17: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	30, // 18: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 19: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 20: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	30, // 21: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	30, // 22: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 23: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	30, // 24: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 25: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	30, // 26: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	13, // 27: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	14, // 28: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	15, // 29: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	16, // 30: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	12, // 31: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
-	30, // 32: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	30, // 33: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	30, // 34: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	20, // 35: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	30, // 36: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	18, // 37: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	29, // 38: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
-	2,  // 39: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	17, // 40: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 41: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	30, // 42: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	30, // 43: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	30, // 44: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	18, // 45: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	19, // 46: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	29, // 47: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	21, // 48: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 49: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	19, // 50: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	29, // 51: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	29, // 52: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	29, // 53: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	29, // 54: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	29, // 55: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	29, // 56: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	22, // 57: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
-	12, // 58: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	30, // 59: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	26, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
+	27, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
+	30, // 15: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
+	28, // 16: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	29, // 17: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	31, // 18: umbra.v1.Dispatch.start:type_name -> google.protobuf.Timestamp
+	31, // 19: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 20: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 21: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	31, // 22: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	31, // 23: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 24: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	31, // 25: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 26: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	31, // 27: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	14, // 28: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	15, // 29: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	16, // 30: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	17, // 31: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	13, // 32: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	31, // 33: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	31, // 34: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	31, // 35: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	21, // 36: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	31, // 37: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	19, // 38: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	30, // 39: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
+	2,  // 40: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	18, // 41: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 42: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	31, // 43: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	31, // 44: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	31, // 45: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	19, // 46: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	20, // 47: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	30, // 48: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	22, // 49: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 50: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	20, // 51: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	30, // 52: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	30, // 53: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	30, // 54: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	30, // 55: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	30, // 56: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	30, // 57: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	23, // 58: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
+	13, // 59: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	31, // 60: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	12, // 61: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2707,14 +2798,14 @@ func file_umbra_v1_task_proto_init() {
 		(*TaskSpec_Exec)(nil),
 	}
 	file_umbra_v1_task_proto_msgTypes[2].OneofWrappers = []any{}
-	file_umbra_v1_task_proto_msgTypes[16].OneofWrappers = []any{}
+	file_umbra_v1_task_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

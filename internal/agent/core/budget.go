@@ -30,6 +30,8 @@ type Reading struct {
 	LinkRate int64
 	// TransferHeat is the heat of receiving at LinkRate.
 	TransferHeat int64
+	// IsDegraded means that the cell is about to fail.
+	IsDegraded bool
 }
 
 type load struct{ power, heat int64 }

@@ -40,6 +40,8 @@ type Config struct {
 	ExitedPrograms []*ExitedProgram
 	// ResultOwners lists the ExitedProgram.Task of those Exits whose directories have survived.
 	ResultOwners []*ledgerpb.Task
+	// Schedule is the last Operation.Schedule that an earlier process has stored, or nil.
+	Schedule *agentpb.ScheduleUpdate
 	// ScrubInterval is the time in which every copy is read once. Zero disables scrubbing.
 	ScrubInterval int64
 	// ScrubbedID is the object that the scrub of an earlier process read last, or 0.
@@ -82,6 +84,8 @@ type Cell struct {
 
 	budget        budget
 	backfill      backfill
+	stored        storedSchedule
+	handoffs      handoffs
 	sensor        sensorStatus
 	recordedAgent *ledgerpb.Agent
 	disk          diskWatchdog
@@ -113,16 +117,21 @@ func NewCell(config Config, effects Effects) *Cell {
 		j.origin, j.directoryOwner = task, task
 	}
 	c.restoreSavedPoints(config.Exits)
+	c.restoreClaims(config.Exits, config.Schedule)
+	c.restoreSchedule(config.Schedule)
+	c.config.Schedule = nil
 	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms, c.config.ResultOwners = nil, nil, nil, nil
 	return c
 }
 
 // ListRetained returns the instances to name in a registration: those that have
-// exited, and so remain valid if this process has replaced another.
+// exited or await the decision of a claim, and so remain valid if this process has replaced another.
 func (c *Cell) ListRetained() []*ledgerpb.Instance {
 	var retained []*ledgerpb.Instance
 	for _, j := range c.jobs.all {
-		if j.phase == phaseExited {
+		if j.claim != nil {
+			retained = append(retained, j.claim.Dispatched)
+		} else if j.phase == phaseExited {
 			retained = append(retained, j.getInstance())
 		}
 	}
@@ -143,6 +152,10 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	if update.Full {
 		c.clearSchedule()
 	}
+	c.applyRecords(update)
+}
+
+func (c *Cell) applyRecords(update *agentpb.ScheduleUpdate) {
 	if update.Flags != nil || update.Full {
 		c.flags = update.Flags
 		c.wakeJobs()
@@ -154,12 +167,12 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.setReconciliation(update.Record.Reconciliation)
 	}
 	for _, task := range update.Tasks {
-		c.getJob(task.Id).task = task
+		c.setRecord(c.getJob(task.Id), task)
 		c.wakeJob(task.Id)
 	}
 	for _, id := range update.RemovedTaskIds {
 		if j := c.wakeJob(id); j != nil {
-			j.task = nil
+			c.setRecord(j, nil)
 		}
 	}
 	for _, record := range update.Objects {
@@ -176,10 +189,14 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 // the effect of every earlier report, so none of them awaits a result any more.
 func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
+	c.stored.isRestored, c.stored.isCurrent = false, false
 	clear(c.reporters)
 	c.forgetSavedPoints()
 	for _, j := range c.jobs.all {
-		j.task, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
+		j.handoff, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
+		if c.setRecord(j, nil); j.claim != nil {
+			j.claim.reportAt = 0
+		}
 	}
 	for _, o := range c.store.objects {
 		o.record = nil
@@ -198,8 +215,11 @@ func (c *Cell) EndSession(now int64) {
 
 // Relinquish stops every job, because another process has the cell. Stored data stays until a schedule omits it.
 func (c *Cell) Relinquish() {
+	c.stored.isRestored, c.stored.isCurrent = false, false
 	for _, j := range c.jobs.all {
-		j.task = nil
+		j.handoff = nil
+		c.discardClaim(j)
+		c.setRecord(j, nil)
 	}
 	c.wakeJobs()
 }
@@ -222,6 +242,8 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 	switch {
 	case operation.Kind == OperationProbe:
 		c.completeProbe(result)
+	case operation.Kind == OperationStoreSchedule:
+		c.completeScheduleWrite(result)
 	case operation.Kind == OperationList:
 		c.completeListing(result)
 	case operation.Kind == OperationAwaitStaging:
@@ -239,6 +261,7 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 func (c *Cell) Advance(now int64) {
 	c.now = max(c.now, now)
 	c.advanceObjects()
+	handoffAt := c.beginHandoffs()
 	for index, wakeAt := range c.jobs.wakeTimes {
 		if wakeAt <= c.now {
 			c.advanceJob(c.jobs.all[index])
@@ -255,7 +278,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(backfillAt, c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
+	wakeAt := min(backfillAt, handoffAt, c.storeSchedule(), c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

@@ -19,7 +19,7 @@ func (j *job) holdsSuccess() bool {
 // keepsResult reports whether the job's instance is fenced, and its task may yet collect its result.
 func (c *Cell) keepsResult(j *job) bool {
 	switch {
-	case !j.holdsSuccess() || c.isCurrent(j) || c.isReconciling():
+	case !j.holdsSuccess() || j.claim != nil || c.isCurrent(j) || c.isReconciling():
 		return false
 	case c.isOwner(j):
 		return ledger.MayCollect(j.task, c.config.Name, j.epoch)

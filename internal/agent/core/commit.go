@@ -258,7 +258,7 @@ func (pending *commit) isPartOfMove() bool {
 func (c *Cell) startReplication(j *job) {
 	pending, record := j.commit, c.findObject(j.id).getRecord()
 	chain := c.listChain(j, record)
-	if record == nil || pending.purpose != PurposeResult && isAnyFetching(record, chain) {
+	if record == nil || pending.purpose != PurposeResult && j.handoff == nil && isAnyFetching(record, chain) {
 		return
 	}
 	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()

@@ -56,7 +56,7 @@ func (d *diskWatchdog) observeRecord(record *ledgerpb.Cell) {
 
 // startOperation begins an operation under the watchdog.
 func (c *Cell) startOperation(operation *Operation) {
-	if operation.Kind != OperationReplicate {
+	if operation.Kind != OperationReplicate && operation.Kind != OperationOffer {
 		c.disk.operationCount++
 	}
 	c.effects.StartOperation(operation)
@@ -64,7 +64,7 @@ func (c *Cell) startOperation(operation *Operation) {
 
 // observeCompletion has the disk probed at once after a failure that it may have caused.
 func (d *diskWatchdog) observeCompletion(operation *Operation, result Result) {
-	if operation.Kind == OperationReplicate || operation.Kind == OperationProbe || operation.Kind == OperationAwaitStaging {
+	if operation.Kind == OperationReplicate || operation.Kind == OperationOffer || operation.Kind == OperationProbe || operation.Kind == OperationAwaitStaging {
 		return
 	}
 	d.operationCount--

@@ -21,16 +21,16 @@ type backfill struct {
 	candidates []*job
 }
 
-// isStartDue reports whether the instance that the job's record names is to be created. A move and a stop need one.
+// isStartDue reports whether the instance that the job's record names is to be created. A job that was handed off needs a lease.
 func (c *Cell) isStartDue(j *job) bool {
 	dispatch := ledger.GetDispatch(j.task)
 	return dispatch == nil || j.task.Phase == ledger.PhaseSaving || j.earlyEpoch == j.task.Epoch ||
-		len(ledger.GetProfile(j.task)) > 0 && c.isDue(j, dispatch.Start-startLead-c.clockOffset)
+		(j.claim == nil || j.claim.offered == nil) && c.isDue(j, dispatch.Start-startLead-c.clockOffset)
 }
 
 // stageInputs fetches the inputs of a job whose start is not due, while their holders are reachable.
 func (c *Cell) stageInputs(j *job) {
-	if j.prepared == nil && len(j.task.Spec.Inputs) > 0 {
+	if j.prepared == nil && len(j.task.Spec.Inputs) > 0 && (j.claim == nil || j.claim.offered == nil || c.hasCapacityForHandoff(j)) {
 		j.prepared, j.directoryOwner = &ledgerpb.Content{}, j.task
 		c.startJobOperation(j, &Operation{Kind: OperationPrepare})
 	}
@@ -49,7 +49,7 @@ func (c *Cell) advanceBackfill() (wakeAt int64) {
 			c.visitJob(j)
 			c.updateDemand(j)
 		}
-		if !c.isSynchronized && c.isOwner(j) && ledger.MayBackfill(j.task) && !j.hasEnded && j.phase != phaseExited {
+		if !c.isSynchronized && c.isOwner(j) && c.mayTakeLease(j) {
 			b.candidates = append(b.candidates, j)
 		}
 	}
@@ -66,6 +66,19 @@ func (c *Cell) advanceBackfill() (wakeAt int64) {
 		}
 	}
 	return wakeAt
+}
+
+// mayTakeLease reports whether the job, whose task the cell owns, could use power now.
+func (c *Cell) mayTakeLease(j *job) bool {
+	switch {
+	case j.hasEnded || j.phase == phaseExited || j.isPausedForMove() || j.isHeldForMove():
+		return false
+	case j.phase == phaseAbsent && j.operation != nil, c.stored.isRestored && j.claim == nil:
+		return false
+	case j.claim != nil && j.claim.offered != nil:
+		return ledger.MayBackfill(j.claim.offered) && (j.phase != phaseAbsent || c.hasCapacityForHandoff(j))
+	}
+	return ledger.MayBackfill(j.task)
 }
 
 // compareBackfillOrder puts the jobs that have begun first, and then follows the committed starts.

@@ -2,6 +2,7 @@ package core
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -66,6 +67,12 @@ const (
 	OperationProbe
 	// OperationAwaitStaging waits until the target of the move of Task has staged its inputs. StatusLost means that no cell could.
 	OperationAwaitStaging
+	// OperationSync waits until every earlier call of Effects.SaveExit is durable.
+	OperationSync
+	// OperationOffer passes Offer to Cell.AcceptHandoff on the partner of Task.
+	OperationOffer
+	// OperationStoreSchedule durably replaces the Config.Schedule of the next process with Schedule, which may be nil.
+	OperationStoreSchedule
 )
 
 // Purpose is the reason for a capture or a transfer. A lower value has precedence on the link.
@@ -134,6 +141,12 @@ type Operation struct {
 	MinimizesBytes bool
 	// Retained, if set, is an older version that a check does not delete.
 	Retained *ledgerpb.Content
+	// Claim is what a sync makes durable, or the release that an offer follows.
+	Claim    *ledgerpb.Claim
+	Offer    *ledgerpb.HandoffOffer
+	Schedule *agentpb.ScheduleUpdate
+	// LedgerTime is when Schedule was stored.
+	LedgerTime int64
 	// KeepsVersions forbids a check or a fetch to delete anything.
 	KeepsVersions bool
 }

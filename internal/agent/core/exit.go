@@ -46,7 +46,7 @@ func (c *Cell) NotifyEnd(now int64, taskID, epoch uint64) {
 // reportEnd tells the planner that the job needs no more power, unless the exit itself can be reported.
 func (c *Cell) reportEnd(j *job) {
 	isExitReported := j.phase == phaseExited && j.report.commit == j.commit
-	if !j.hasEnded || ledger.HasJobExited(j.task) || isExitReported || !c.isSynchronized || !c.isDue(j, j.endReportAt) {
+	if !j.hasEnded || ledger.HasJobExited(j.task) || isExitReported || !c.isSynchronized || j.claim != nil || !c.isDue(j, j.endReportAt) {
 		return
 	}
 	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_JobEnd{JobEnd: &ledgerpb.JobEndReport{Instance: j.getInstance()}}})
@@ -165,6 +165,7 @@ func (c *Cell) sealExit(j *job) {
 	if j.commit.content != nil {
 		j.exit.Result, j.exit.CountsOutputsAhead = j.describeCommit(), true
 	}
+	j.exit.Claim = j.claim.getRecord()
 	c.effects.SaveExit(j.exit)
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED
 	if j.exit.Interrupted {

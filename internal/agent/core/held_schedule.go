@@ -14,8 +14,8 @@ func (c *Cell) GetHeldSchedule() (held agentpb.HeldSchedule) {
 		return held
 	}
 	for _, j := range c.jobs.all {
-		if j.task != nil {
-			held.Tasks = append(held.Tasks, j.task)
+		if j.record != nil {
+			held.Tasks = append(held.Tasks, j.record)
 		}
 	}
 	for _, o := range c.store.objects {

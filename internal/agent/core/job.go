@@ -28,9 +28,11 @@ type job struct {
 	id uint64
 	// wakeAt is computed by each advance of the job. Inputs use Cell.wakeJob instead.
 	wakeAt int64
-	// task is nil if the schedule omits the task.
-	task *ledgerpb.Task
+	// record is nil if the schedule omits the task. task is the record that the job follows; see Cell.deriveTask.
+	record, task *ledgerpb.Task
 	instance
+	// claim is set from the end of a dispatched instance out of contact until the planner has decided what follows it.
+	claim *claim
 
 	operation *Operation
 	// isCancelled is set once the result of operation is no longer of use.
@@ -101,6 +103,11 @@ type instance struct {
 	report pendingReport
 	retry  backoff
 	move   *move
+	// handoff is the move to the task's partner that the cell has begun by itself, or nil.
+	handoff      *ledgerpb.Move
+	handoffRetry backoff
+	// isResultOffered is set once the partner has taken the offer of the job's result.
+	isResultOffered bool
 	// grace is nil until the job has got its stop signal.
 	grace *gracePeriod
 	// hasEnded is set once the job has ended by itself, which may precede phaseExited.
@@ -161,6 +168,9 @@ func (c *Cell) advanceJob(j *job) {
 	if !c.hasSchedule {
 		return // Only a schedule tells whether a saved exit is obsolete.
 	}
+	if j.claim != nil && !c.advanceClaim(j) || c.stored.isRestored && j.claim == nil && (j.phase != phaseExited || !c.isCurrent(j)) {
+		return
+	}
 	if c.keepsResult(j) {
 		c.advanceKeptResult(j)
 	}
@@ -195,6 +205,10 @@ func (c *Cell) advanceJob(j *job) {
 		c.reportMoveProgress(j)
 		c.reportEnd(j)
 	}
+	if j.isHandoffVerified() {
+		c.releaseJob(j, &ledgerpb.CheckpointReport{Checkpoint: j.describeCommit(), Receipts: j.commit.receipts})
+		return
+	}
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
 	j.isWaiting = j.lastRequestID > j.answeredRequestID
 	c.confirmStop(j)
@@ -208,7 +222,7 @@ func (c *Cell) removeInstance(j *job) {
 	if j.phase == phaseRunning {
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED})
 	}
-	if j.phase == phaseExited || j.onboard.isSaved {
+	if j.phase == phaseExited || j.onboard.saved != nil {
 		c.effects.ForgetExit(j.id)
 	}
 	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !c.hasCommittedResult(j)
@@ -284,10 +298,12 @@ func (c *Cell) stopInstance(j *job) {
 func (c *Cell) startInstance(j *job) {
 	content := ledger.GetResumePoint(j.task).GetContent()
 	switch {
+	case j.claim != nil && !j.claim.isSaved:
+		c.saveClaim(j)
 	case !ledger.NeedsObject(j.task.Spec):
 		c.runInstance(j, content)
 	case j.operation != nil:
-	case ledger.HasData(content) && !c.findObject(j.id).mayRestore(content):
+	case j.claim == nil && ledger.HasData(content) && !c.findObject(j.id).mayRestore(content):
 		c.reportRestoreWait(j)
 	case c.isDue(j, j.retry.retryAt):
 		j.directoryOwner = j.task
@@ -343,6 +359,10 @@ func (c *Cell) completeJobOperation(j *job, result Result) {
 	if operation.Kind == OperationStop {
 		j.directoryOwner, j.prepared = nil, nil
 	}
+	if operation.Claim != nil {
+		c.completeClaimOperation(j, operation, result)
+		return
+	}
 	if j.phase == phaseAbsent {
 		return
 	}
@@ -360,6 +380,8 @@ func (c *Cell) completeJobOperation(j *job, result Result) {
 		c.completeCapture(j, result)
 	case OperationReplicate:
 		c.completeReplication(j, operation, result)
+	case OperationOffer:
+		j.isResultOffered = result.Status == StatusOK
 	}
 }
 

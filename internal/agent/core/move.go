@@ -100,7 +100,7 @@ func (c *Cell) followMove(j *job) {
 		attempt = 0
 	}
 	// A handoff that was never reported cannot commit, so a job without a session may resume.
-	isPauseExpired := j.move != nil && j.move.state == movePaused && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
+	isPauseExpired := j.move != nil && j.move.state == movePaused && j.handoff == nil && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
 	if j.move != nil && j.move.attempt != attempt || isPauseExpired {
 		if j.isPausedForMove() {
 			c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
@@ -145,7 +145,7 @@ func (c *Cell) computeSendRate() int64 {
 func (c *Cell) advanceMove(j *job) {
 	switch m := j.move; {
 	case m == nil:
-	case m.state == movePending && c.isSynchronized && !j.awaitsStaging() && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
+	case m.state == movePending && (j.handoff != nil || c.isSynchronized && !j.awaitsStaging() && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain)):
 		c.dropCommit(j)
 		m.beganWithoutPower = j.granted.power == 0
 		m.unsentBytes = c.estimateUnsentBytes(j)

@@ -191,6 +191,7 @@ func (c *Cell) advanceObjects() {
 func (c *Cell) advanceObject(o *object) {
 	content := o.record.GetContent()
 	switch {
+	case c.stored.isRestored: // That schedule may be out of date, so it deletes nothing.
 	case o.operation != nil:
 		isObsolete := o.replica == nil || o.replica.Fetching == o.operation.IsSalvage || ledger.CompareVersions(content, o.operation.Content) != 0
 		if o.operation.IsPoint {
@@ -261,7 +262,7 @@ func (c *Cell) listHolders(o *object, isHolder func(*ledgerpb.Replica) bool) []s
 
 // releaseObject deletes an object that a committed schedule omits, once nothing writes to it.
 func (c *Cell) releaseObject(o *object) {
-	if j := c.findJob(o.id); !c.hasSchedule || o.pushCount > 0 || j != nil && (j.operation != nil || c.keepsResult(j)) {
+	if j := c.findJob(o.id); !c.hasSchedule || o.pushCount > 0 || j != nil && (j.operation != nil || j.claim != nil || c.keepsResult(j)) {
 		return
 	}
 	if !o.isStored {
@@ -277,7 +278,7 @@ func (c *Cell) releaseObject(o *object) {
 // logs: it is no replica, or the task has finished without any checkpoint.
 func (c *Cell) releaseAbandonedData(o *object) {
 	j := c.findJob(o.id)
-	isInUse := o.pushCount > 0 || j != nil && (j.operation != nil || j.directoryOwner != nil || c.keepsResult(j))
+	isInUse := o.pushCount > 0 || j != nil && (j.operation != nil || j.directoryOwner != nil || j.claim != nil || c.keepsResult(j))
 	isAbandoned := o.replica == nil || o.record.ExpiresAt != 0 && o.record.Name == ""
 	if isAbandoned && o.isStored && !o.hasOnlyLogs && !isInUse && !c.isReconciling() {
 		o.forgetVersions()

@@ -13,8 +13,8 @@ type onboardPoints struct {
 	// replaced and obsolete are the last two versions that were replaced before any report named them.
 	// The next capture deletes obsolete. replaced stays, in case that capture fails.
 	replaced, obsolete *ledgerpb.Content
-	// isSaved is set once Effects.SaveExit has a point of the instance.
-	isSaved bool
+	// saved is the last point of the instance that Effects.SaveExit has got, or nil.
+	saved *ledgerpb.ExitReport
 }
 
 // RequestLocalPoint is RequestCheckpoint for a request that is answered once its version is on the cell's own disk.
@@ -33,7 +33,7 @@ func (c *Cell) ListSavedPoints() []*ledgerpb.CheckpointReport { return c.savedPo
 // restoreSavedPoints keeps the points among the records of Effects.SaveExit, except those of jobs that have exited since.
 func (c *Cell) restoreSavedPoints(records []*ledgerpb.ExitReport) {
 	for _, record := range records {
-		if record.Point != nil && c.findJob(record.Instance.TaskId) == nil {
+		if record.Point.GetCheckpoint() != nil && record.Claim == nil && c.findJob(record.Instance.TaskId) == nil {
 			c.savedPoints = append(c.savedPoints, record.Point)
 		}
 	}
@@ -42,7 +42,9 @@ func (c *Cell) restoreSavedPoints(records []*ledgerpb.ExitReport) {
 // forgetSavedPoints follows a full schedule, which shows what the planner has made of them.
 func (c *Cell) forgetSavedPoints() {
 	for _, point := range c.savedPoints {
-		c.effects.ForgetExit(point.Instance.TaskId)
+		if j := c.findJob(point.Instance.TaskId); j == nil || j.claim == nil { // A claim has replaced the record.
+			c.effects.ForgetExit(point.Instance.TaskId)
+		}
 	}
 	c.savedPoints = nil
 }
@@ -55,6 +57,9 @@ func (j *job) hasOnlyLocalRequests() bool {
 // chooseOnboardPoint begins a version that needs no contact, if one is due. It returns false if chooseCommit has the choice.
 func (c *Cell) chooseOnboardPoint(j *job) bool {
 	pending, isRequested := j.commit, j.hasOnlyLocalRequests()
+	if !c.isSynchronized && pending != nil && pending.isCaptured && !pending.isPartOfMove() && j.onboard.saved.GetPoint().GetCheckpoint().GetContent() != pending.content {
+		c.persistPoint(j) // The ledger may have recorded this version, and then adopts no resumption from an earlier one.
+	}
 	if j.move != nil && j.move.hasBegun() || !isRequested && !c.isOnboardPointDue(j) {
 		return false
 	}
@@ -98,13 +103,18 @@ func (c *Cell) saveOnboardPoint(j *job) {
 	if pending.purpose != PurposePeriodic || c.isSynchronized && !answersRequest {
 		return
 	}
-	j.onboard.isSaved = true
-	c.effects.SaveExit(&ledgerpb.ExitReport{Instance: j.getInstance(), Point: &ledgerpb.CheckpointReport{
-		Instance: j.getInstance(), Checkpoint: j.describeCommit(), IsRecoveryPoint: true,
-		Receipts: []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())},
-	}})
+	c.persistPoint(j)
 	if answersRequest {
 		j.answeredRequestID = pending.requestID
 		c.effects.AcknowledgeRequests(j.id, pending.requestID)
 	}
+}
+
+// persistPoint makes the job's captured commit its record in Effects.SaveExit.
+func (c *Cell) persistPoint(j *job) {
+	j.onboard.saved = &ledgerpb.ExitReport{Instance: j.getInstance(), Claim: j.claim.getRecord(), Point: &ledgerpb.CheckpointReport{
+		Instance: j.getInstance(), Checkpoint: j.describeCommit(), IsRecoveryPoint: ledger.NeedsObject(j.task.Spec),
+		Receipts: []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())},
+	}}
+	c.effects.SaveExit(j.onboard.saved)
 }

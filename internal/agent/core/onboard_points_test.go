@@ -1,11 +1,9 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -64,22 +62,6 @@ func TestLocalPointIsAnsweredOutOfContactAndSurvivesARestart(t *testing.T) {
 	if points := restarted.ListSavedPoints(); len(points) != 1 || points[0].Checkpoint.Content.Sequence != 2 || len(restarted.ListRetained()) != 0 {
 		t.Errorf("points = %v, retained = %v, expected only the point of sequence 2", points, restarted.ListRetained())
 	}
-}
-
-func TestRestartedAgentResumesItsJobOutOfContact(t *testing.T) {
-	h := newHarness(t)
-	task, _ := h.startJob(1, hour)
-	h.disconnect()
-	h.waitForCapture()
-	h.capture(core.PurposePeriodic)
-
-	restarted := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{task.Id}, Exits: []*pb.ExitReport{h.savedExits[task.Id]}})
-
-	var violation error
-	if restarted.elapse(10 * second); restarted.findOperation(core.OperationStart) == nil {
-		violation = errors.New("the cell is idle, expected it to resume its job")
-	}
-	require.ExpectedFailure(t, "reset-idles-cell-until-contact", violation)
 }
 
 func TestFrequentLocalPointsDoNotPostponeTheAcknowledgement(t *testing.T) {

@@ -51,6 +51,10 @@ func (c *Cell) completeReport(number uint64, refusal ledgerpb.Refusal) bool {
 		return false
 	}
 	delete(c.reporters, number)
+	if j.claim != nil && j.claim.reportNumber == number {
+		c.completeClaimReport(j, refusal)
+		return true
+	}
 	pending := j.report.commit
 	if pending == nil && refusal != ledgerpb.Refusal_REFUSAL_NONE && refusal != ledgerpb.Refusal_REFUSAL_STALE_EPOCH {
 		return true // The planner has not seen the offer, which is repeated when it expires.
@@ -76,7 +80,7 @@ func (c *Cell) ApplyRefusal(now int64, number uint64, refusal ledgerpb.Refusal) 
 }
 
 func (c *Cell) reportCommit(j *job) {
-	if !c.isSynchronized || !c.isDue(j, j.report.expiresAt) {
+	if !c.isSynchronized || j.claim != nil || !c.isDue(j, j.report.expiresAt) {
 		return
 	}
 	pending := j.commit
@@ -117,7 +121,9 @@ func (c *Cell) sendPendingReport(j *job, report *ledgerpb.Report, pending *commi
 // The report needs no result, because a retry that fails repeats it. Outside a
 // move, the first failure is only retried.
 func (c *Cell) reportFailedCell(j *job, name string) {
-	if j.commit != nil && j.commit.isPartOfMove() {
+	if j.handoff != nil {
+		c.abortHandoff(j)
+	} else if j.commit != nil && j.commit.isPartOfMove() {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveFailure{MoveFailure: &ledgerpb.MoveFailureReport{
 			Instance: j.getInstance(), MoveAttempt: j.move.attempt, FailedCell: name,
 		}}})

@@ -32,7 +32,7 @@ func (c *Cell) Summarize() Summary {
 
 // String returns the kind's name in lower case.
 func (k OperationKind) String() string {
-	return [...]string{"", "prepare", "start", "capture", "replicate", "stop", "check", "fetch", "delete", "list", "probe", "await_staging"}[k]
+	return [...]string{"", "prepare", "start", "capture", "replicate", "stop", "check", "fetch", "delete", "list", "probe", "await_staging", "sync", "offer", "store_schedule"}[k]
 }
 
 // String returns the purpose's name in lower case.

@@ -104,23 +104,26 @@ const (
 	Operation_OPERATION_AWAIT_STAGING Operation = 31
 	// The dialer asks what an artifact unpacks to. A Reply answers it.
 	Operation_OPERATION_MEASURE_ARTIFACT Operation = 32
+	// The dialer passes Hello.handoff_offer to the cell. A Reply answers it.
+	Operation_OPERATION_OFFER_HANDOFF Operation = 420
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0:  "OPERATION_UNSPECIFIED",
-		1:  "OPERATION_PUSH",
-		2:  "OPERATION_FETCH",
-		3:  "OPERATION_JOIN",
-		4:  "OPERATION_READ_RESULT",
-		5:  "OPERATION_READ_LOGS",
-		6:  "OPERATION_UPLOAD",
-		7:  "OPERATION_READ_STATE",
-		20: "OPERATION_READ_INPUT",
-		30: "OPERATION_CHECK_IMAGE",
-		31: "OPERATION_AWAIT_STAGING",
-		32: "OPERATION_MEASURE_ARTIFACT",
+		0:   "OPERATION_UNSPECIFIED",
+		1:   "OPERATION_PUSH",
+		2:   "OPERATION_FETCH",
+		3:   "OPERATION_JOIN",
+		4:   "OPERATION_READ_RESULT",
+		5:   "OPERATION_READ_LOGS",
+		6:   "OPERATION_UPLOAD",
+		7:   "OPERATION_READ_STATE",
+		20:  "OPERATION_READ_INPUT",
+		30:  "OPERATION_CHECK_IMAGE",
+		31:  "OPERATION_AWAIT_STAGING",
+		32:  "OPERATION_MEASURE_ARTIFACT",
+		420: "OPERATION_OFFER_HANDOFF",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":      0,
@@ -135,6 +138,7 @@ var (
 		"OPERATION_CHECK_IMAGE":      30,
 		"OPERATION_AWAIT_STAGING":    31,
 		"OPERATION_MEASURE_ARTIFACT": 32,
+		"OPERATION_OFFER_HANDOFF":    420,
 	}
 )
 
@@ -615,6 +619,8 @@ type Hello struct {
 	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`
 	// For a measurement: the artifact is unpacked as a container image, and not as a directory.
 	IsImage bool `protobuf:"varint,31,opt,name=is_image,json=isImage,proto3" json:"is_image,omitempty"`
+	// For an offer: an encoded umbra.agent.PeerOffer.
+	HandoffOffer []byte `protobuf:"bytes,420,opt,name=handoff_offer,json=handoffOffer,proto3" json:"handoff_offer,omitempty"`
 	// For a push: the receipts are for a recovery point, and need cover only the chunks that it adds.
 	IsRecoveryPoint bool `protobuf:"varint,480,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
 	// For a push: bandwidth is worth more than time, so each hop uses its strongest encoding.
@@ -728,6 +734,13 @@ func (x *Hello) GetIsImage() bool {
 		return x.IsImage
 	}
 	return false
+}
+
+func (x *Hello) GetHandoffOffer() []byte {
+	if x != nil {
+		return x.HandoffOffer
+	}
+	return nil
 }
 
 func (x *Hello) GetIsRecoveryPoint() bool {
@@ -1483,7 +1496,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xe7\x03\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\x8d\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1498,7 +1511,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"capability\x18\x14 \x01(\fR\n" +
 	"capability\x12-\n" +
 	"\x12image_requirements\x18\x1e \x01(\fR\x11imageRequirements\x12\x19\n" +
-	"\bis_image\x18\x1f \x01(\bR\aisImage\x12+\n" +
+	"\bis_image\x18\x1f \x01(\bR\aisImage\x12$\n" +
+	"\rhandoff_offer\x18\xa4\x03 \x01(\fR\fhandoffOffer\x12+\n" +
 	"\x11is_recovery_point\x18\xe0\x03 \x01(\bR\x0fisRecoveryPoint\x12(\n" +
 	"\x0fminimizes_bytes\x18\xe1\x03 \x01(\bR\x0eminimizesBytesJ\x04\b\t\x10\n" +
 	"\"4\n" +
@@ -1555,7 +1569,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\xb9\x02\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xd7\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1568,7 +1582,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14OPERATION_READ_INPUT\x10\x14\x12\x19\n" +
 	"\x15OPERATION_CHECK_IMAGE\x10\x1e\x12\x1b\n" +
 	"\x17OPERATION_AWAIT_STAGING\x10\x1f\x12\x1e\n" +
-	"\x1aOPERATION_MEASURE_ARTIFACT\x10 *\xf1\x01\n" +
+	"\x1aOPERATION_MEASURE_ARTIFACT\x10 \x12\x1c\n" +
+	"\x17OPERATION_OFFER_HANDOFF\x10\xa4\x03*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

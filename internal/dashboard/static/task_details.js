@@ -112,7 +112,8 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Requires: formatPairs(spec.requirements),
       Devices: formatPairs(spec.resources),
       Deadline: formatTime(spec.deadline),
-      Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt),
+      Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt ?? task.dispatch?.start),
+      Partner: task.dispatch?.partnerCell,
       Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved
         ? "Not planned: part of its work has no reservation" : formatTime(task.finishedAt ?? outlook?.window?.end)),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,

@@ -43,7 +43,8 @@ function getGrantedWatts({ state, reservation = [] }) {
 }
 
 export const isSlowed = (task) => task.state === "TASK_STATE_SUSPENDED" || (task.state === "TASK_STATE_RUNNING" && getGrantedWatts(task) < task.spec.powerWatts);
-export const createStateBadge = (task) => createBadge(task.state === "TASK_STATE_RUNNING" && isSlowed(task) ? "THROTTLED" : task.state);
+const isDispatched = (task) => task.state === "TASK_STATE_SUSPENDED" && task.dispatch && !task.startedAt;
+export const createStateBadge = (task) => createBadge(isDispatched(task) ? "DISPATCHED" : task.state === "TASK_STATE_RUNNING" && isSlowed(task) ? "THROTTLED" : task.state);
 
 export function describeGrant(task) {
   if (!isStarted(task)) return `none yet, ${formatWatts(task.spec.powerWatts)} requested`;

@@ -36,7 +36,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, err
 	}
 	view := newView(options.Output, options.IsTerminal)
-	fmt.Fprintf(options.Output, "%s  An eclipse, a failing cell and a leader crash, on real processes, in %d s.\n\n", view.paint(bold, "Umbra demo"), endTime)
+	fmt.Fprintf(options.Output, "%s  An eclipse, a cell that fails out of contact, another in contact, and a leader crash, on real processes, in %d s.\n\n", view.paint(bold, "Umbra demo"), endTime)
 	drawCtx, stopDrawing := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() { view.drawUntilDone(drawCtx) })
@@ -63,7 +63,11 @@ func (v *view) printOutcome(result *report.Report) {
 	printRow("At the end", "%s", report.FormatCounts(result.FinalStates))
 	printRow("Eclipse", "draw was above a limit for at most %s; P2 allows 5 s", report.FormatMilliseconds(new(1000*result.MaxMeteredExcessSeconds)))
 	for _, evacuation := range result.Evacuations {
-		printRow("Failing cell", "%d of %d jobs left %s with their state in %.1f s, sending %s",
+		label := "Failing cell"
+		if evacuation.Cell == isolatedCell {
+			label = "Out of contact"
+		}
+		printRow(label, "%d of %d jobs left %s with their state in %.1f s, sending %s",
 			evacuation.SavedJobs, evacuation.Jobs, evacuation.Cell, evacuation.Seconds, units.FormatBytes(evacuation.BytesSent))
 	}
 	printRow("Leader crash", "the longest gap in answers was %s", report.FormatMilliseconds(new(1000*result.MaxUnavailableSeconds)))

@@ -18,7 +18,9 @@ func TestDemoKeepsEveryPromiseAndSavesEveryJob(t *testing.T) {
 	if len(result.FindingCounts) > 0 || strings.Count(outcome, " held ") != 5 {
 		t.Errorf("outcome = %s, expected five promises that held and no finding", outcome)
 	}
-	if evacuation := result.Evacuations[0]; evacuation.SavedJobs < statefulJobCount || evacuation.SavedJobs != evacuation.Jobs {
-		t.Errorf("evacuation = %+v, expected every job saved, and at least %d", evacuation, statefulJobCount)
+	for index, cell := range []string{isolatedCell, failingCell} {
+		if evacuation := result.Evacuations[index]; evacuation.Cell != cell || evacuation.SavedJobs < statefulJobCount || evacuation.SavedJobs != evacuation.Jobs {
+			t.Errorf("evacuation = %+v, expected every job of %s saved, and at least %d", evacuation, cell, statefulJobCount)
+		}
 	}
 }

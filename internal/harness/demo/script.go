@@ -12,19 +12,24 @@ import (
 
 // The script, in seconds from the start.
 const (
-	eclipseStart = 10
-	eclipseRamp  = 4
-	eclipseEnd   = 26
-	degradeTime  = 22
-	failAfter    = 8
-	crashTime    = 34
-	crashLength  = 6
-	arrivalsEnd  = 42
-	endTime      = 52
+	eclipseStart   = 10
+	eclipseRamp    = 4
+	eclipseEnd     = 26
+	gapStart       = 6
+	gapEnd         = 24
+	gapDegradeTime = 13
+	degradeTime    = 25
+	failAfter      = 8
+	crashTime      = 34
+	crashLength    = 6
+	arrivalsEnd    = 42
+	endTime        = 52
 )
 
 const (
-	failingCell       = "p3-c0"
+	failingCell = "p3-c0"
+	// isolatedCell fails while its platform is out of contact.
+	isolatedCell      = "p2-c0"
 	statefulJobCount  = 8
 	requestsPerSecond = 14
 )
@@ -34,7 +39,9 @@ var captions = []struct {
 	atSeconds float64
 	text      string
 }{
+	{gapStart, "p2 is out of contact by its link plan, and runs what was dispatched to it"},
 	{eclipseStart, "p0 and p1 enter a forecast eclipse and lose 35% of their power"},
+	{gapEnd, "p2 is in contact again, and the ledger adopts the jobs that " + isolatedCell + " has handed off"},
 	{eclipseEnd, "p0 and p1 return to sunlight"},
 }
 
@@ -51,6 +58,11 @@ func buildScenario(random *rand.Rand) scenario.Scenario {
 	}
 	events := []scenario.Event{
 		newLimit(eclipseStart, scenario.EclipsePowerFactor), newLimit(eclipseEnd, 1),
+		&scenario.Link{
+			Header: scenario.Header{At: gapStart}, Kind: scenario.LinkGround, Platforms: []string{"p2"},
+			LinkConditions: scenario.LinkConditions{IsPlanned: true}, IsDown: true, ForSeconds: new(float64(gapEnd - gapStart)),
+		},
+		&scenario.Degrade{Header: scenario.Header{At: gapDegradeTime}, Cell: isolatedCell, FailAfterSeconds: new(float64(failAfter))},
 		&scenario.Degrade{Header: scenario.Header{At: degradeTime}, Cell: failingCell, FailAfterSeconds: new(float64(failAfter))},
 		&scenario.Fault{Header: scenario.Header{At: crashTime}, Action: scenario.ActionKill, Target: scenario.TargetLeader, ForSeconds: new(float64(crashLength))},
 		&scenario.End{Header: scenario.Header{At: endTime}},
@@ -59,6 +71,9 @@ func buildScenario(random *rand.Rand) scenario.Scenario {
 		events = append(events, &scenario.Submit{
 			TaskKey: scenario.TaskKey{Tenant: "korin-survey", RequestID: fmt.Sprint("mosaic-", index)}, Priority: scenario.PriorityCritical,
 			PowerWatts: 120, DurationSeconds: 38, DeadlineSeconds: endTime - 1, StateBytes: 2e6, CheckpointIntervalSeconds: 8, Cells: []string{failingCell},
+		}, &scenario.Submit{
+			TaskKey: scenario.TaskKey{Tenant: "korin-survey", RequestID: fmt.Sprint("strip-", index)}, Priority: scenario.PriorityCritical,
+			PowerWatts: 60, DurationSeconds: float64(10 + 2*index), DeadlineSeconds: endTime - 1, StateBytes: 2e6, CheckpointIntervalSeconds: 8, Cells: []string{isolatedCell},
 		})
 	}
 	for index := range arrivalsEnd * requestsPerSecond {

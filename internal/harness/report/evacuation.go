@@ -72,11 +72,11 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 		return
 	}
 	departure := revisions[index]
-	evacuation.End = max(evacuation.End, departure.Received)
+	evacuation.End = max(evacuation.End, findDepartureTime(task, revisions[index-1], departure))
 	switch {
 	case departure.State == history.StateCancelled:
 		evacuation.CancelledJobs++
-	case isWorkSaved(revisions[index-1], revisions[index:], b.run.End.Time):
+	case isWorkSaved(revisions[index-1], revisions[index:], b.run.End.Time), task.IsHandoffWithoutState(revisions[index-1], departure):
 		evacuation.SavedJobs++
 	default:
 		evacuation.FencedJobs++
@@ -89,6 +89,19 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 			evacuation.MaxPauseSeconds, pause = max(evacuation.MaxPauseSeconds, round((event.Time-pause.Time).Seconds())), nil
 		}
 	}
+}
+
+// findDepartureTime returns when a job left the cell of lastOnCell. The ledger learns of a handoff only at the next contact, so its source's events tell. It is 0 without any.
+func findDepartureTime(task *history.Task, lastOnCell, departure *history.Revision) (at time.Duration) {
+	if !lastOnCell.IsHandoff(&departure.TaskRecord) {
+		return departure.Received
+	}
+	for _, event := range task.Events {
+		if event.Kind == history.JobStopped && event.Epoch == lastOnCell.Epoch {
+			at = event.Time
+		}
+	}
+	return at
 }
 
 // isWorkSaved reports whether a job kept all its work. lastOnCell is its revision before it left, and later holds those since.

@@ -49,10 +49,15 @@ func startAgent(c *cell) *agent {
 		jobs: map[uint64]*job{}, cancelled: map[*core.Operation]bool{},
 	}
 	config := core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk.objects)), ScrubInterval: scrubInterval.Milliseconds()}
+	config.Schedule = proto.CloneOf(c.disk.schedule)
 	for _, id := range slices.Sorted(maps.Keys(c.disk.exits)) {
 		config.Exits = append(config.Exits, proto.CloneOf(c.disk.exits[id]))
 	}
 	a.core, a.Process = core.NewCell(config, a), w.StartProcess(a.advance)
+	if config.Schedule != nil {
+		a.clockOffset = c.disk.scheduleClockOffset + w.Now().Milliseconds()
+		a.core.SetClockOffset(a.clockOffset)
+	}
 	w.counters["points kept through a restart"] += len(a.core.ListSavedPoints())
 	a.Run(func() { a.openSession(nil, nil) })
 	a.Repeat(agentpb.HeartbeatInterval, a.maintainSession)
@@ -231,12 +236,16 @@ func (a *agent) SetDraw(draw core.Draw) { a.draw = draw }
 func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
 	a.fleet.Logf("%s: %s epoch %d: %v", a.cell.name, event.RequestId, event.Epoch, event.Kind)
 	a.checkDispatchedStart(event)
+	a.checkHandoffStart(event)
 }
 
 // SaveExit implements core.Effects. A crash may precede the write.
 func (a *agent) SaveExit(exit *ledgerpb.ExitReport) {
 	saved := proto.CloneOf(exit)
-	a.Schedule(a.fleet.syncLatency, func() { a.cell.disk.exits[saved.Instance.TaskId] = saved })
+	a.Schedule(a.fleet.syncLatency, func() {
+		a.cell.disk.exits[saved.Instance.TaskId] = saved
+		a.cell.recordRelease(saved.Claim)
+	})
 }
 
 // ForgetExit implements core.Effects.

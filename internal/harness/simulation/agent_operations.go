@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -20,7 +21,10 @@ type cellDisk struct {
 	id      uint64
 	objects map[uint64][]*storedVersion
 	exits   map[uint64]*ledgerpb.ExitReport
-	isFull  bool
+	// schedule is that of core.OperationStoreSchedule, and scheduleClockOffset its ledger time minus the virtual time.
+	schedule            *agentpb.ScheduleUpdate
+	scheduleClockOffset int64
+	isFull              bool
 	// isLowOnSpace leaves less room than a job may use. No sync ends before stalledUntil.
 	isLowOnSpace bool
 	stalledUntil time.Duration
@@ -105,6 +109,8 @@ func (a *agent) StartOperation(operation *core.Operation) {
 			a.completeOperation(operation, core.Result{Status: core.StatusFailed})
 		case operation.Kind == core.OperationReplicate:
 			a.replicate(operation)
+		case operation.Kind == core.OperationSync:
+			a.Schedule(a.fleet.syncLatency+1, func() { a.completeOperation(operation, core.Result{}) })
 		default:
 			a.completeOperation(operation, a.executeOperation(operation))
 		}
@@ -133,6 +139,10 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 			checker.checkSaveTime(a.jobs[id])
 		}
 		delete(a.jobs, id)
+	case core.OperationOffer:
+		return a.offerHandoff(operation)
+	case core.OperationStoreSchedule:
+		a.cell.disk.schedule, a.cell.disk.scheduleClockOffset = proto.CloneOf(operation.Schedule), operation.LedgerTime-a.fleet.Now().Milliseconds()
 	case core.OperationList:
 		return core.Result{Versions: a.cell.disk.listLabels()}
 	case core.OperationCheck:

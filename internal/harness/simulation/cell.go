@@ -31,6 +31,8 @@ type cell struct {
 	disk     *cellDisk
 	agent    *agent
 	links    *platformLinks
+	// releases holds the instances whose release has reached a disk of the cell.
+	releases map[versionKey]bool
 
 	// limitPercent is the true limit, as a share of the rated one.
 	limitPercent   int64
@@ -71,7 +73,7 @@ func (c *cell) getReading() core.Reading {
 	return core.Reading{
 		Power:    max(0, ratedPower*c.limitPercent/100-safetyShare),
 		Heat:     max(0, ratedHeat*c.limitPercent/100-safetyShare),
-		LinkRate: c.fleet.linkRate, TransferHeat: transferHeat,
+		LinkRate: c.fleet.linkRate, TransferHeat: transferHeat, IsDegraded: c.isDegraded,
 	}
 }
 
@@ -133,6 +135,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "slow crosslink", inject: onCell((*cell).injectSlowCrosslink), isOnCells: true},
 		{name: "ground gap", inject: onCell((*cell).injectGroundGap), isOnCells: true},
 		{name: "announced gap", inject: onCell((*cell).injectAnnouncedGap), isOnCells: true},
+		{name: "failure in a gap", inject: onCell((*cell).injectFailureInGap), isOnCells: true},
 		{name: "crosslink gap", inject: onCell((*cell).injectCrosslinkGap), isOnCells: true},
 		{name: "cell disk full", inject: onCell((*cell).injectFullDisk), isOnCells: true},
 		{name: "cell disk stall", inject: onCell((*cell).injectDiskStall), isOnCells: true},
@@ -202,6 +205,7 @@ func (c *cell) injectCorruption(time.Duration) func() {
 func (c *cell) injectDegradation(time.Duration) func() {
 	setDegraded := func(isDegraded bool) {
 		c.isDegraded = isDegraded
+		c.agent.Run(func() {})
 		c.publish()
 	}
 	setDegraded(true)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -9,19 +10,29 @@ import (
 )
 
 // injectAnnouncedGap plans a gap of the ground link for the last three quarters of duration, so that jobs are dispatched for it.
-// The ledger refuses a platform's second plan, whose gap is therefore a surprise.
 func (c *cell) injectAnnouncedGap(duration time.Duration) func() {
-	w, notice := c.fleet, duration/4
+	c.announceGap(duration/4, duration)
+	if duration > time.Second && !c.fleet.mayTimeBeWrong() {
+		c.submitForGap(duration/4, duration)
+	}
+	return func() {}
+}
+
+// announceGap plans and injects a gap from the delay notice to the delay duration. It replaces the platform's plan, so an earlier gap may become a surprise.
+func (c *cell) announceGap(notice, duration time.Duration) {
+	w := c.fleet
 	plan := &ledgerpb.LinkPlan{Platform: c.platform, GroundLink: []*ledgerpb.LinkStep{
 		{Start: w.getTrueTime().Add(notice).UnixMilli()}, {Start: w.getTrueTime().Add(duration).UnixMilli(), BitsPerSecond: 1e9},
 	}}
-	command := &ledgerpb.SettingsCommand{Settings: []*ledgerpb.Setting{ledger.NewLinkPlanSetting(plan)}}
+	setting := ledger.NewLinkPlanSetting(plan)
+	for _, transaction := range c.shard.transactions {
+		if slices.ContainsFunc(transaction.Settings, func(earlier *ledgerpb.Setting) bool { return earlier.Key == setting.Key }) {
+			setting.Revision = transaction.Sequence
+		}
+	}
+	command := &ledgerpb.SettingsCommand{Settings: []*ledgerpb.Setting{setting}}
 	w.execute(clientHost, c.shard, &ledgerpb.Command{Kind: &ledgerpb.Command_PutSettings{PutSettings: command}}, func(*ledgerpb.Result) {})
 	w.Schedule(notice, func() { c.injectGroundGap(duration - notice) })
-	if duration > time.Second && !w.mayTimeBeWrong() {
-		c.submitForGap(notice, duration)
-	}
-	return func() {}
 }
 
 // submitForGap submits tasks for the cell's platform that may start only between the delays start and end.

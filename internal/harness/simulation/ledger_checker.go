@@ -268,6 +268,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkPoints(old, task)
 		l.checkResult(old, task)
 		l.checkCollection(old, task)
+		l.checkGrants(old, task)
 		l.checkCheckpoint(old, task)
 	}
 	if l.contention != nil {
@@ -331,7 +332,11 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 			final = points[len(points)-1].Content
 			c.counters["moves committed as a recovery point"]++
 		}
-		if !isNewPoint(old, final) || task.Epoch <= old.Epoch {
+		// A job that has not begun, or has ended, is handed off without a version.
+		if isHandoff(old, task) && task.Phase == ledgerpb.Phase_PHASE_EXITED {
+			final = nil
+		}
+		if !isNewPoint(old, final) && (!isHandoff(old, task) || len(final.GetStateTree()) > 0) || task.Epoch <= old.Epoch {
 			c.Failf("P3: task %d moved to %s without a final checkpoint and a new epoch", task.Id, task.Cell)
 		}
 		if len(final.GetStateTree()) > 0 && !slices.Contains(l.holders[getVersionKey(task.Id, final)], task.Cell) {

@@ -29,7 +29,12 @@ type Dispatch struct {
 	// The record is void unless this equals Task.epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// When the job starts by its reservation. Until then the cell only stages its inputs, unless it has power to spare.
-	Start         int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// The epoch under which the task's cell may resume the job after a reset, or 0 without grants.
+	// The next one is that under which partner may continue it after a handoff.
+	ResetEpoch uint64 `protobuf:"varint,3,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
+	// Another cell of the platform, or empty.
+	Partner       string `protobuf:"bytes,4,opt,name=partner,proto3" json:"partner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,14 +83,31 @@ func (x *Dispatch) GetStart() int64 {
 	return 0
 }
 
+func (x *Dispatch) GetResetEpoch() uint64 {
+	if x != nil {
+		return x.ResetEpoch
+	}
+	return 0
+}
+
+func (x *Dispatch) GetPartner() string {
+	if x != nil {
+		return x.Partner
+	}
+	return ""
+}
+
 var File_ledger_ledgerpb_dispatch_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"6\n" +
+	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"q\n" +
 	"\bDispatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05startB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
+	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
+	"resetEpoch\x12\x18\n" +
+	"\apartner\x18\x04 \x01(\tR\apartnerB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_dispatch_proto_rawDescOnce sync.Once

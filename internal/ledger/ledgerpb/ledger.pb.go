@@ -1442,7 +1442,7 @@ type Task struct {
 	Decision *Decision `protobuf:"bytes,7,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The cell of the instance or of the future reservation. A finished task keeps its last cell.
 	Cell string `protobuf:"bytes,8,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Increases when an instance is created or fenced, and at no other time.
+	// Increases when an instance is created, adopted or fenced, and at no other time.
 	Epoch uint64 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Ascending, disjoint segments on cell.
 	Reservation []*Segment `protobuf:"bytes,10,rep,name=reservation,proto3" json:"reservation,omitempty"`
@@ -1480,7 +1480,9 @@ type Task struct {
 	FencedInstance *FencedInstance `protobuf:"bytes,300,opt,name=fenced_instance,json=fencedInstance,proto3" json:"fenced_instance,omitempty"`
 	// Read it with ledger.GetDispatch.
 	Dispatch *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
-	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The highest epoch that a dispatch has granted, or 0. Every fence exceeds it.
+	GrantedEpoch uint64 `protobuf:"varint,421,opt,name=granted_epoch,json=grantedEpoch,proto3" json:"granted_epoch,omitempty"`
+	Usage        *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// What a save would store by the last measurement of an agent, with a margin; 0 before the first. See ledger.EstimateStateBytes.
 	MeasuredStateBytes int64 `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
 	// Nil if the task is planned from its declaration. Read it with ledger.GetExpectedDuration and the like.
@@ -1775,6 +1777,13 @@ func (x *Task) GetDispatch() *Dispatch {
 		return x.Dispatch
 	}
 	return nil
+}
+
+func (x *Task) GetGrantedEpoch() uint64 {
+	if x != nil {
+		return x.GrantedEpoch
+	}
+	return 0
 }
 
 func (x *Task) GetUsage() *Usage {
@@ -4819,7 +4828,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x9e\x11\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xc4\x11\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -4862,7 +4871,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
 	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12F\n" +
 	"\x0ffenced_instance\x18\xac\x02 \x01(\v2\x1c.umbra.ledger.FencedInstanceR\x0efencedInstance\x123\n" +
-	"\bdispatch\x18\xa4\x03 \x01(\v2\x16.umbra.ledger.DispatchR\bdispatch\x12)\n" +
+	"\bdispatch\x18\xa4\x03 \x01(\v2\x16.umbra.ledger.DispatchR\bdispatch\x12$\n" +
+	"\rgranted_epoch\x18\xa5\x03 \x01(\x04R\fgrantedEpoch\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x129\n" +
 	"\n" +

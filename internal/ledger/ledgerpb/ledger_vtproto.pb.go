@@ -1204,6 +1204,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.GrantedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedEpoch))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Dispatch != nil {
 		size, err := m.Dispatch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4699,6 +4706,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.Dispatch != nil {
 		l = m.Dispatch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GrantedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantedEpoch))
 	}
 	if m.Prediction != nil {
 		l = m.Prediction.SizeVT()
@@ -10099,6 +10109,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 421:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedEpoch", wireType)
+			}
+			m.GrantedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 460:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prediction", wireType)

@@ -31,7 +31,7 @@ type Registration struct {
 	Platform string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
 	Agent    *Agent                 `protobuf:"bytes,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	// After a restart, the instances that the agent can still account for, such
-	// as those with a persisted exit. Every other instance that the cell had
+	// as those with a persisted exit or a claim. Every other instance that the cell had
 	// under an earlier boot_id is fenced, and resumes under a new epoch.
 	Retained []*Instance `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`
 	// The sequence of the last schedule that this process has applied. It ignores any earlier one.
@@ -200,6 +200,7 @@ type Report struct {
 	//	*Report_JobEnd
 	//	*Report_MissingResult
 	//	*Report_Stop
+	//	*Report_Claim
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -402,6 +403,15 @@ func (x *Report) GetStop() *StopReport {
 	return nil
 }
 
+func (x *Report) GetClaim() *ClaimReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -474,6 +484,10 @@ type Report_Stop struct {
 	Stop *StopReport `protobuf:"bytes,111,opt,name=stop,proto3,oneof"`
 }
 
+type Report_Claim struct {
+	Claim *ClaimReport `protobuf:"bytes,420,opt,name=claim,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -508,6 +522,221 @@ func (*Report_MissingResult) isReport_Kind() {}
 
 func (*Report_Stop) isReport_Kind() {}
 
+func (*Report_Claim) isReport_Kind() {}
+
+// Claim states that a dispatched instance has ended out of contact, and what has become of its job.
+type Claim struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Dispatched *Instance              `protobuf:"bytes,1,opt,name=dispatched,proto3" json:"dispatched,omitempty"`
+	// The granted epoch under which this cell continues the job, or 0 if it has released the job to its partner.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The version from which the job continues. It has no checkpoint if the job starts from nothing.
+	ResumePoint *CheckpointReport `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	// The job had succeeded on the task's cell, so the partner only stores its result again. resume_point is then nil.
+	HasResult     bool `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Claim) GetDispatched() *Instance {
+	if x != nil {
+		return x.Dispatched
+	}
+	return nil
+}
+
+func (x *Claim) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Claim) GetResumePoint() *CheckpointReport {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
+func (x *Claim) GetHasResult() bool {
+	if x != nil {
+		return x.HasResult
+	}
+	return false
+}
+
+// ClaimReport asks to make the instance of a granted epoch the current one. REFUSAL_CONFLICT asks to repeat it later.
+type ClaimReport struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Claim       *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	WorkDone    int64                  `protobuf:"varint,2,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	HasJobEnded bool                   `protobuf:"varint,3,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
+	// The cell has no instance: it has released the job, or was reset after the claim.
+	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// With is_lost, the last recovery point of the granted epoch, or nil.
+	LastPoint     *CheckpointReport `protobuf:"bytes,5,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimReport) Reset() {
+	*x = ClaimReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimReport) ProtoMessage() {}
+
+func (x *ClaimReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimReport.ProtoReflect.Descriptor instead.
+func (*ClaimReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClaimReport) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ClaimReport) GetWorkDone() int64 {
+	if x != nil {
+		return x.WorkDone
+	}
+	return 0
+}
+
+func (x *ClaimReport) GetHasJobEnded() bool {
+	if x != nil {
+		return x.HasJobEnded
+	}
+	return false
+}
+
+func (x *ClaimReport) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+func (x *ClaimReport) GetLastPoint() *CheckpointReport {
+	if x != nil {
+		return x.LastPoint
+	}
+	return nil
+}
+
+// HandoffOffer passes from the cell of a dispatched task to its partner, once that cell has durably released the job, or the job has succeeded.
+type HandoffOffer struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Task        *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	ResumePoint *CheckpointReport      `protobuf:"bytes,2,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
+	// In place of resume_point. The partner has verified its result.
+	Exit          *ExitReport `protobuf:"bytes,3,opt,name=exit,proto3" json:"exit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoffOffer) Reset() {
+	*x = HandoffOffer{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoffOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoffOffer) ProtoMessage() {}
+
+func (x *HandoffOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoffOffer.ProtoReflect.Descriptor instead.
+func (*HandoffOffer) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HandoffOffer) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *HandoffOffer) GetResumePoint() *CheckpointReport {
+	if x != nil {
+		return x.ResumePoint
+	}
+	return nil
+}
+
+func (x *HandoffOffer) GetExit() *ExitReport {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
 // JobEndReport sets Task.has_job_ended. The ExitReport follows once the result is replicated.
 type JobEndReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -518,7 +747,7 @@ type JobEndReport struct {
 
 func (x *JobEndReport) Reset() {
 	*x = JobEndReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +759,7 @@ func (x *JobEndReport) String() string {
 func (*JobEndReport) ProtoMessage() {}
 
 func (x *JobEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +772,7 @@ func (x *JobEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEndReport.ProtoReflect.Descriptor instead.
 func (*JobEndReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobEndReport) GetInstance() *Instance {
@@ -563,7 +792,7 @@ type StopReport struct {
 
 func (x *StopReport) Reset() {
 	*x = StopReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +804,7 @@ func (x *StopReport) String() string {
 func (*StopReport) ProtoMessage() {}
 
 func (x *StopReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +817,7 @@ func (x *StopReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopReport.ProtoReflect.Descriptor instead.
 func (*StopReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StopReport) GetInstance() *Instance {
@@ -609,7 +838,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +850,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +863,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -655,7 +884,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +896,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +909,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -703,7 +932,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +944,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +957,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -756,7 +985,7 @@ type StateSizeReport struct {
 
 func (x *StateSizeReport) Reset() {
 	*x = StateSizeReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +997,7 @@ func (x *StateSizeReport) String() string {
 func (*StateSizeReport) ProtoMessage() {}
 
 func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1010,7 @@ func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSizeReport.ProtoReflect.Descriptor instead.
 func (*StateSizeReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateSizeReport) GetInstance() *Instance {
@@ -809,7 +1038,7 @@ type OverheadReport struct {
 
 func (x *OverheadReport) Reset() {
 	*x = OverheadReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1050,7 @@ func (x *OverheadReport) String() string {
 func (*OverheadReport) ProtoMessage() {}
 
 func (x *OverheadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1063,7 @@ func (x *OverheadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverheadReport.ProtoReflect.Descriptor instead.
 func (*OverheadReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OverheadReport) GetPower() int64 {
@@ -861,7 +1090,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1102,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1115,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -910,7 +1139,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1151,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1164,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -971,7 +1200,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1212,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1225,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipt) GetCell() string {
@@ -1036,7 +1265,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1277,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1290,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1138,14 +1367,17 @@ type ExitReport struct {
 	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
 	CountsOutputsAhead bool `protobuf:"varint,160,opt,name=counts_outputs_ahead,json=countsOutputsAhead,proto3" json:"counts_outputs_ahead,omitempty"`
 	// Only on an agent's disk, in place of every field but instance: the job has not exited, and has saved this recovery point.
-	Point         *CheckpointReport `protobuf:"bytes,420,opt,name=point,proto3" json:"point,omitempty"`
+	// It has no checkpoint if the record holds only claim.
+	Point *CheckpointReport `protobuf:"bytes,420,opt,name=point,proto3" json:"point,omitempty"`
+	// Only on an agent's disk: the ledger may not have adopted the instance.
+	Claim         *Claim `protobuf:"bytes,421,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1389,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1402,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1271,6 +1503,13 @@ func (x *ExitReport) GetPoint() *CheckpointReport {
 	return nil
 }
 
+func (x *ExitReport) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 // MoveProgressReport states that a transfer of a move attempt is in progress, and asks to extend Move.expires_at.
 type MoveProgressReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,7 +1521,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1533,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1546,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1337,7 +1576,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1588,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1601,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1401,7 +1640,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1652,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1665,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1477,7 +1716,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1728,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1741,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1543,7 +1782,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1794,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1807,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1639,7 +1878,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1890,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1903,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1718,7 +1957,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1969,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1982,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -1833,7 +2072,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2084,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2097,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -1892,7 +2131,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2143,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2156,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1992,7 +2231,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2243,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2256,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -2067,7 +2306,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2318,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2331,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -2123,7 +2362,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2374,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2387,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2194,7 +2433,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbd\b\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf1\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2216,8 +2455,28 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12K\n" +
 	"\x0emissing_result\x18\xac\x02 \x01(\v2!.umbra.ledger.MissingResultReportH\x00R\rmissingResult\x12.\n" +
-	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stopB\x06\n" +
-	"\x04kind\"B\n" +
+	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stop\x122\n" +
+	"\x05claim\x18\xa4\x03 \x01(\v2\x19.umbra.ledger.ClaimReportH\x00R\x05claimB\x06\n" +
+	"\x04kind\"\xb7\x01\n" +
+	"\x05Claim\x126\n" +
+	"\n" +
+	"dispatched\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\n" +
+	"dispatched\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
+	"\fresume_point\x18\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12\x1d\n" +
+	"\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\"\xd1\x01\n" +
+	"\vClaimReport\x12)\n" +
+	"\x05claim\x18\x01 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\x12\x1b\n" +
+	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\"\n" +
+	"\rhas_job_ended\x18\x03 \x01(\bR\vhasJobEnded\x12\x17\n" +
+	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12=\n" +
+	"\n" +
+	"last_point\x18\x05 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\"\xa7\x01\n" +
+	"\fHandoffOffer\x12&\n" +
+	"\x04task\x18\x01 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12A\n" +
+	"\fresume_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12,\n" +
+	"\x04exit\x18\x03 \x01(\v2\x18.umbra.ledger.ExitReportR\x04exit\"B\n" +
 	"\fJobEndReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"@\n" +
 	"\n" +
@@ -2256,7 +2515,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xdc\x04\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x88\x05\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2273,7 +2532,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"is_planned\x18G \x01(\bR\tisPlanned\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
-	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\"k\n" +
+	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\x12*\n" +
+	"\x05claim\x18\xa5\x03 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\"k\n" +
 	"\x12MoveProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\x8b\x01\n" +
@@ -2365,111 +2625,124 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*JobEndReport)(nil),         // 3: umbra.ledger.JobEndReport
-	(*StopReport)(nil),           // 4: umbra.ledger.StopReport
-	(*RestoreWaitReport)(nil),    // 5: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 6: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 7: umbra.ledger.UnpackingReport
-	(*StateSizeReport)(nil),      // 8: umbra.ledger.StateSizeReport
-	(*OverheadReport)(nil),       // 9: umbra.ledger.OverheadReport
-	(*SensorReport)(nil),         // 10: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 11: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 12: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 13: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 14: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 15: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 16: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 17: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 18: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 19: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 20: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 21: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 22: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 23: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 24: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 25: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 26: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 27: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 28: umbra.ledger.MissingResultReport
-	(*Checkpoint)(nil),           // 29: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 30: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 31: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 32: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 33: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 34: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 35: umbra.ledger.Amendment
-	(*Content)(nil),              // 36: umbra.ledger.Content
-	(*Decision)(nil),             // 37: umbra.ledger.Decision
-	(*Replica)(nil),              // 38: umbra.ledger.Replica
+	(*Claim)(nil),                // 3: umbra.ledger.Claim
+	(*ClaimReport)(nil),          // 4: umbra.ledger.ClaimReport
+	(*HandoffOffer)(nil),         // 5: umbra.ledger.HandoffOffer
+	(*JobEndReport)(nil),         // 6: umbra.ledger.JobEndReport
+	(*StopReport)(nil),           // 7: umbra.ledger.StopReport
+	(*RestoreWaitReport)(nil),    // 8: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 9: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 10: umbra.ledger.UnpackingReport
+	(*StateSizeReport)(nil),      // 11: umbra.ledger.StateSizeReport
+	(*OverheadReport)(nil),       // 12: umbra.ledger.OverheadReport
+	(*SensorReport)(nil),         // 13: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 14: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 15: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 16: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 17: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 18: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 19: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 20: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 21: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 22: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 23: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 24: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 25: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 26: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 27: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 28: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 29: umbra.ledger.ListedVersion
+	(*Agent)(nil),                // 30: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 31: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 32: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 33: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 34: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 35: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 36: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 37: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 38: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 39: umbra.ledger.Amendment
+	(*Content)(nil),              // 40: umbra.ledger.Content
+	(*Decision)(nil),             // 41: umbra.ledger.Decision
+	(*Replica)(nil),              // 42: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	27, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	30, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	13, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
-	11, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	13, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	14, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	16, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	17, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	18, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	19, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	10, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	6,  // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	7,  // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	8,  // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	9,  // 14: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	5,  // 15: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	15, // 16: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	3,  // 17: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	28, // 18: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	4,  // 19: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	1,  // 20: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 21: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 22: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 23: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 24: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 25: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 26: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	29, // 27: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	12, // 28: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	30, // 29: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 30: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	29, // 31: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	12, // 32: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	31, // 33: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	30, // 34: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	13, // 35: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	1,  // 36: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 37: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	23, // 38: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	32, // 39: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	21, // 40: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	33, // 41: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	20, // 42: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	34, // 43: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	35, // 44: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	23, // 45: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	36, // 46: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	35, // 47: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	37, // 48: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	21, // 49: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	29, // 50: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // 51: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	26, // 52: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	34, // 53: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	29, // 54: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	24, // 55: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	38, // 56: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	16, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
+	14, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	16, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	17, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	19, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	20, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	21, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	22, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	13, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	9,  // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	10, // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	11, // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	12, // 14: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	8,  // 15: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	18, // 16: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	6,  // 17: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	31, // 18: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	7,  // 19: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	4,  // 20: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	1,  // 21: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	16, // 22: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 23: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	16, // 24: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	32, // 25: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	16, // 26: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	17, // 27: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	1,  // 28: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 29: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 30: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 31: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 32: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 33: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 34: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	33, // 35: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	15, // 36: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	34, // 37: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 38: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	33, // 39: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	15, // 40: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	35, // 41: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	34, // 42: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	16, // 43: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 44: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	1,  // 45: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 46: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	26, // 47: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	36, // 48: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	24, // 49: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	37, // 50: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	23, // 51: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	38, // 52: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	39, // 53: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	26, // 54: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	40, // 55: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	39, // 56: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	41, // 57: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	24, // 58: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	33, // 59: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // 60: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	29, // 61: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	38, // 62: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	33, // 63: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // 64: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	42, // 65: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2497,6 +2770,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_JobEnd)(nil),
 		(*Report_MissingResult)(nil),
 		(*Report_Stop)(nil),
+		(*Report_Claim)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2504,7 +2778,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

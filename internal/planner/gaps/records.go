@@ -18,7 +18,7 @@ func CompleteTransaction(state *ledger.State, transaction *ledgerpb.Transaction)
 func followInstance(now int64, old, task *ledgerpb.Task) {
 	previous := task.Dispatch
 	start, isFirstStart := previous.Start, task.StartedAt == previous.Start && previous.Start > now
-	if !ledger.IsStarted(task) || ledger.IsStarted(old) && old.Cell != task.Cell {
+	if !ledger.IsStarted(task) || ledger.IsStarted(old) && old.Cell != task.Cell && !ledger.IsAdoption(old, task) {
 		if task.Dispatch = nil; isFirstStart && ledger.IsStarted(task) {
 			task.StartedAt = now
 		} else if isFirstStart {
@@ -32,9 +32,17 @@ func followInstance(now int64, old, task *ledgerpb.Task) {
 	if isFirstStart {
 		task.StartedAt = start
 	}
-	if start != previous.Start || task.Epoch != previous.Epoch {
+	if task.Epoch != previous.Epoch {
 		task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start}
+	} else if start != previous.Start {
+		EditDispatch(task).Start = start
 	}
+}
+
+// EditDispatch gives task, a new record, a copy of its dispatch, and returns that.
+func EditDispatch(task *ledgerpb.Task) *ledgerpb.Dispatch {
+	task.Dispatch = ledger.CopyMessage(task.Dispatch)
+	return task.Dispatch
 }
 
 // RecordStart notes in task, a new record, that its job has run for runTime by end. Backfill may have started it before its reservation.
@@ -44,5 +52,5 @@ func RecordStart(task *ledgerpb.Task, end, runTime int64) {
 		return
 	}
 	task.StartedAt = min(task.StartedAt, start)
-	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start}
+	EditDispatch(task).Start = start
 }

@@ -19,6 +19,6 @@ func DescribeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	default:
 		return nil
 	}
-	fenced.TaskEpoch = task.Epoch + 1
+	fenced.TaskEpoch = ledger.GetSuccessorEpoch(task)
 	return fenced
 }

@@ -45,7 +45,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.Usage, next.MeasuredStateBytes, next.Verdict = task.Usage, task.MeasuredStateBytes, task.Verdict
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
-	next.StorageCells, next.Dispatch = task.StorageCells, task.Dispatch
+	next.StorageCells, next.Dispatch, next.GrantedEpoch = task.StorageCells, task.Dispatch, task.GrantedEpoch
 	next.EngineFault = task.EngineFault
 	next.DeviceMask = task.DeviceMask
 	next.Recovery, next.FencedInstance = task.Recovery, task.FencedInstance

@@ -74,7 +74,7 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 // resume point. The work since then is neither billed nor counted against max_duration.
 func FenceInstance(now int64, task *ledgerpb.Task) {
 	RewindProgress(now, task)
-	task.Epoch++
+	task.Epoch = ledger.GetSuccessorEpoch(task)
 	task.Phase, task.Move, task.Lease = ledger.PhaseActive, nil, nil
 }
 

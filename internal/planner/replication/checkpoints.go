@@ -238,7 +238,8 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	isRestored := ledger.IsStarted(task) && ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0
 	// Only an instance that has not run raises UnpackedBytes.
 	hasNotRun := task.Spec.UnpackedBytes > old.GetSpec().GetUnpackedBytes()
-	if !hasEnded || hasNotRun || isRestored || ledger.IsNewCheckpoint(old, task) {
+	// A partner has the logs of a job that has ended with its result.
+	if !hasEnded || hasNotRun || isRestored || ledger.IsHandoff(old, task) && ledger.HasJobExited(task) || ledger.IsNewCheckpoint(old, task) {
 		return
 	}
 	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)

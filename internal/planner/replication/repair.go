@@ -304,7 +304,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		})
 		isSurplus := m.areSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(others) && m.hasSpareCopy(object, replica))
-		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
+		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && replica.Cell != ledger.GetPartner(task) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
 	}
@@ -405,7 +405,9 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
 		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell))
-		if isFailed && !isInUse(task, replica) {
+		// A partner may have the job, unless the task's own cell is the one that waits.
+		mayHaveJob := replica.Cell == ledger.GetPartner(task) && cellName != task.Cell
+		if isFailed && !isInUse(task, replica) && !mayHaveJob {
 			replica.Retiring, replica.Fetching = true, false
 		}
 	}

@@ -83,6 +83,14 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 	if ledger.IsStarted(task) || task.Recovery != nil {
 		block.convertRecovery(task, now)
 	}
+	if dispatch := ledger.GetDispatch(task); dispatch != nil {
+		if task.StartedAt > now {
+			converted.StartedAt = nil
+		}
+		converted.Dispatch = &umbrav1.Dispatch{
+			Start: ToTimestamp(dispatch.Start), ResetEpoch: dispatch.ResetEpoch, PartnerCell: dispatch.Partner, HandoffEpoch: ledger.GetGrantedEpoch(task, dispatch.Partner),
+		}
+	}
 	if move := task.Move; move != nil {
 		converted.Move = &umbrav1.Move{
 			Attempt: move.Attempt, TargetCell: move.Target,

@@ -41,6 +41,11 @@ func listMutations() []mutation {
 		{name: "backfill-earliest-start", edits: []edit{
 			{"agent/core/dispatch.go", "earliestAt > c.now {", "earliestAt > c.now && false {"},
 		}},
+		{name: "fence-above-grants", edits: []edit{{"ledger/grants.go", "max(task.GetEpoch(), task.GetGrantedEpoch()) + 1", "task.GetEpoch() + 1"}, {"ledger/grants.go", "resetEpoch != 0 && !isKept && !isIssued", "resetEpoch != 0 && !isKept && !isIssued && false"}}},
+		{name: "durable-release", edits: []edit{
+			{"agent/core/handoff.go", "offered: j.record}", "offered: j.record, isSaved: true}"}, {"agent/core/handoff.go", "\tc.saveClaim(j)\n", "\tj.wakeBy(c.now + 1)\n"},
+		}},
+		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.awaitsPartner(now, old)", "false && p.awaitsPartner(now, old)"}}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},

@@ -1,0 +1,196 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// claimRetryDelay separates two reports of a claim.
+const claimRetryDelay = 500
+
+// claim continues a dispatched job under a granted epoch; see ledger.GetGrantedEpoch. The job follows the record that the ledger
+// will have if it adopts the claim, and reports nothing else until then. The claim is durable before its instance starts, so a
+// grant is used once. A rolled-back disk may use it again, but a registration fences every epoch that another process has claimed.
+type claim struct {
+	*ledgerpb.Claim
+	// mayRun is unset for a release, and for the claim of an earlier process.
+	mayRun bool
+	// offered is the source's record in a handoff, on both of its cells. The source clears it once the partner has answered.
+	offered *ledgerpb.Task
+	// lastPoint is the last recovery point of an instance that an earlier process has lost.
+	lastPoint *ledgerpb.CheckpointReport
+
+	isSaved, isDecided bool
+	retry              backoff
+	reportNumber       uint64
+	reportAt           int64
+}
+
+// getRecord returns the durable part of the claim, which may be nil.
+func (cl *claim) getRecord() *ledgerpb.Claim {
+	if cl == nil {
+		return nil
+	}
+	return cl.Claim
+}
+
+// HasClaim reports whether the cell continues the task's job, or has released it, and the ledger does not show that yet.
+func (c *Cell) HasClaim(taskID uint64) bool {
+	j := c.findJob(taskID)
+	return j != nil && j.claim != nil
+}
+
+// restoreClaims keeps the claims among the records of Effects.SaveExit, except those whose decision schedule, which may be nil, shows.
+func (c *Cell) restoreClaims(records []*ledgerpb.ExitReport, schedule *agentpb.ScheduleUpdate) {
+	for _, record := range records {
+		if record.Claim == nil {
+			continue
+		}
+		j := c.getJob(record.Instance.TaskId)
+		isDecided := slices.ContainsFunc(schedule.GetTasks(), func(task *ledgerpb.Task) bool { return task.Id == j.id && task.Epoch > record.Claim.Dispatched.Epoch })
+		if j.epoch > record.Instance.Epoch || isDecided && j.phase == phaseAbsent {
+			continue
+		}
+		j.claim = &claim{Claim: record.Claim, isSaved: true}
+		if record.Point.GetCheckpoint() != nil {
+			j.claim.lastPoint = record.Point
+		}
+	}
+}
+
+func (c *Cell) setRecord(j *job, record *ledgerpb.Task) {
+	j.record = record
+	c.deriveTask(j)
+}
+
+// deriveTask sets the record that the job follows: that of the schedule, with what the cell has decided by itself.
+func (c *Cell) deriveTask(j *job) {
+	j.task = j.record
+	switch cl := j.claim; {
+	case cl != nil && cl.mayRun && cmp.Or(cl.offered, j.record) != nil:
+		j.task = c.deriveClaimedTask(cmp.Or(cl.offered, j.record), cl.Claim)
+	case j.handoff != nil && j.record != nil:
+		j.task = ledger.CopyMessage(j.record)
+		j.task.Move = j.handoff
+	}
+}
+
+// deriveClaimedTask returns the record that follows dispatched if the ledger adopts claimed.
+func (c *Cell) deriveClaimedTask(dispatched *ledgerpb.Task, claimed *ledgerpb.Claim) *ledgerpb.Task {
+	task := ledger.CopyMessage(dispatched)
+	if task.Cell != c.config.Name {
+		task.Cell, task.Reservation, task.Lease = c.config.Name, nil, nil
+	}
+	task.Epoch, task.Move = claimed.Epoch, nil
+	task.Dispatch = &ledgerpb.Dispatch{Epoch: claimed.Epoch, Start: dispatched.Dispatch.GetStart()}
+	if point := claimed.ResumePoint.GetCheckpoint(); ledger.CompareVersions(point.GetContent(), ledger.GetLastVersion(dispatched)) > 0 {
+		task.Recovery = ledger.CopyMessage(task.Recovery)
+		task.Recovery.Points, task.Recovery.LastVersion = append(slices.Clip(task.Recovery.Points), point), point.Content
+	}
+	return task
+}
+
+// advanceClaim takes the next step of the job's claim. It returns false if the job has nothing else to do until the claim is decided.
+func (c *Cell) advanceClaim(j *job) bool {
+	cl, record := j.claim, j.record
+	isLost := !cl.mayRun && j.phase != phaseExited
+	hasClaimedEpoch := record != nil && record.Cell == c.config.Name && record.Epoch == cl.Epoch
+	isObsolete := record.GetEpoch() > cl.Dispatched.Epoch || record == nil && cl.mayRun && cl.offered == nil
+	switch {
+	case c.isSynchronized && hasClaimedEpoch && !isLost:
+		c.completeAdoption(j)
+		return true
+	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
+		c.discardClaim(j)
+		return true
+	case cl.HasResult && j.exit.GetInterrupted():
+		c.discardClaim(j) // The source may still deliver the result that this cell could not store.
+		return true
+	case cl.HasResult && j.phase == phaseExited && !j.commit.isCaptured:
+		return true
+	case !cl.isSaved && cl.offered != nil:
+		c.saveClaim(j)
+	case cl.Epoch == 0:
+		c.advanceRelease(j)
+	}
+	if c.isSynchronized && c.isDue(j, cl.reportAt) {
+		report := &ledgerpb.ClaimReport{
+			Claim: cl.Claim, WorkDone: max(j.workDone, j.exit.GetWorkDone(), cl.lastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone()),
+			HasJobEnded: j.phase == phaseExited || j.hasEnded, IsLost: isLost, LastPoint: cl.lastPoint,
+		}
+		delete(c.reporters, cl.reportNumber)
+		cl.reportNumber, cl.reportAt = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}}), Never
+		c.reporters[cl.reportNumber] = j
+	}
+	return cl.mayRun
+}
+
+// completeClaimReport records the planner's answer to the job's claim. An unanswered report is repeated only in the next session.
+func (c *Cell) completeClaimReport(j *job, refusal ledgerpb.Refusal) {
+	j.claim.isDecided = refusal == ledgerpb.Refusal_REFUSAL_NONE || refusal == ledgerpb.Refusal_REFUSAL_STALE_EPOCH
+	j.claim.reportAt = c.now + claimRetryDelay
+	c.wakeJob(j.id)
+}
+
+// saveClaim begins to make the job's claim durable, unless that is in progress.
+func (c *Cell) saveClaim(j *job) {
+	cl := j.claim
+	if j.operation != nil || !c.isDue(j, cl.retry.retryAt) {
+		return
+	}
+	instance := &ledgerpb.Instance{TaskId: j.id, Epoch: cmp.Or(cl.Epoch, cl.Dispatched.Epoch)}
+	c.effects.SaveExit(&ledgerpb.ExitReport{Instance: instance, Claim: cl.Claim, Point: &ledgerpb.CheckpointReport{}})
+	c.startJobOperation(j, &Operation{Kind: OperationSync, Task: cmp.Or(cl.offered, j.task), Claim: cl.Claim})
+}
+
+func (c *Cell) completeClaimOperation(j *job, operation *Operation, result Result) {
+	switch cl := j.claim; {
+	case cl.getRecord() != operation.Claim:
+	case result.Status != StatusOK:
+		cl.retry.recordFailure(c.now)
+	case operation.Kind == OperationSync:
+		cl.isSaved, cl.retry = true, backoff{}
+	default:
+		cl.offered = nil
+	}
+}
+
+// completeAdoption makes the job's instance an ordinary one, also on the disk.
+func (c *Cell) completeAdoption(j *job) {
+	c.endClaim(j)
+	for _, saved := range [...]**ledgerpb.ExitReport{&j.onboard.saved, &j.exit} {
+		if (*saved).GetClaim() != nil {
+			*saved = ledger.CopyMessage(*saved)
+			(*saved).Claim = nil
+			c.effects.SaveExit(*saved)
+		}
+	}
+}
+
+// discardClaim ends the job's claim, if it has one, together with its instance. The result of that is never offered, since it may not continue the checkpoint.
+func (c *Cell) discardClaim(j *job) {
+	if j.claim == nil {
+		return
+	}
+	if j.phase != phaseAbsent {
+		c.removeInstance(j)
+	}
+	c.endClaim(j)
+}
+
+func (c *Cell) endClaim(j *job) {
+	if j.operation != nil && j.operation.Kind == OperationOffer {
+		c.cancelOperation(j)
+	}
+	c.effects.ForgetExit(j.id)
+	delete(c.reporters, j.claim.reportNumber)
+	j.claim = nil
+	c.deriveTask(j)
+	if o := c.findObject(j.id); o != nil {
+		c.queueObject(o)
+	}
+}

@@ -1,0 +1,132 @@
+package core_test
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// startGrantedJob starts a job with the grants 2 and 3 and the partner "a", and takes it out of contact.
+func startGrantedJob(t *testing.T) (*harness, *pb.Task, *agentpb.ScheduleUpdate) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Phase, task.Dispatch = pb.Phase_PHASE_ACTIVE, &pb.Dispatch{Epoch: 1, ResetEpoch: 2, Partner: "a"}
+	h.put(task)
+	h.disconnect()
+	return h, task, h.complete(core.OperationStoreSchedule, core.Result{}).Schedule
+}
+
+func (h *harness) restart(schedule *agentpb.ScheduleUpdate) *harness {
+	return newDisconnectedHarness(h.TB, core.Config{StoredObjects: []uint64{1}, Exits: []*pb.ExitReport{h.savedExits[1]}, Schedule: schedule})
+}
+
+func TestRestartedAgentResumesItsJobOutOfContactOnce(t *testing.T) {
+	h, _, schedule := startGrantedJob(t)
+	h.waitForCapture()
+	h.capture(core.PurposePeriodic)
+
+	h = h.restart(schedule)
+	h.expectNoOperation(core.OperationStart)
+	h.complete(core.OperationSync, core.Result{})
+	if task := h.complete(core.OperationStart, core.Result{}).Task; task.Epoch != 2 || task.Recovery.Points[0].Content.Sequence != 1 {
+		t.Errorf("started task = %v, expected epoch 2 and the point of sequence 1", task)
+	}
+	h.expectPower(100 * watt)
+
+	h = h.restart(schedule)
+	h.elapse(10 * second)
+	h.expectPower(0)
+	h.connect(schedule.Tasks[0], schedule.Objects[0])
+	if report := takeReport(h, (*pb.Report).GetClaim); !report.IsLost || report.Claim.Epoch != 2 {
+		t.Errorf("report = %v, expected the lost instance of epoch 2", report)
+	}
+}
+
+func TestStoredScheduleOmitsSecretsAndEndsAtContact(t *testing.T) {
+	task, secretTask := newDispatchedTask(1, hour), newDispatchedTask(2, hour)
+	secretTask.Spec.Exec = &umbrav1.ExecJob{Secrets: map[string]string{"KEY": "value"}}
+	h := newHarness(t, task, secretTask)
+	h.disconnect()
+	if stored := h.complete(core.OperationStoreSchedule, core.Result{}).Schedule; len(stored.Tasks) != 1 || stored.Tasks[0].Id != task.Id {
+		t.Errorf("stored tasks = %v, expected only task %d", stored.Tasks, task.Id)
+	}
+	h.connect()
+	if stored := h.complete(core.OperationStoreSchedule, core.Result{}).Schedule; stored != nil {
+		t.Errorf("stored schedule = %v, expected its deletion", stored)
+	}
+}
+
+func TestStoredScheduleDeletesNoObject(t *testing.T) {
+	h := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{7}, Schedule: &agentpb.ScheduleUpdate{Record: &pb.Cell{}, Objects: []*pb.Object{{Id: 7}}}})
+	h.elapse(hour)
+	h.expectNoOperation(core.OperationDelete)
+}
+
+func (h *harness) degrade() {
+	reading := defaultReading
+	reading.IsDegraded = true
+	h.setReading(reading)
+	h.elapse(3 * second)
+}
+
+func TestHandoffIsOfferedOnlyAfterItsReleaseIsDurable(t *testing.T) {
+	h, _, schedule := startGrantedJob(t)
+	h.degrade()
+	for _, purpose := range []core.Purpose{core.PurposePrecopy, core.PurposeHandoff} {
+		h.capture(purpose)
+		h.replicate("a")
+	}
+	h.expectPower(0)
+
+	h.complete(core.OperationSync, core.Result{Status: core.StatusFailed})
+	h.elapse(second)
+	h.expectNoOperation(core.OperationOffer)
+	h.complete(core.OperationSync, core.Result{})
+
+	if point := h.complete(core.OperationOffer, core.Result{}).Offer.ResumePoint; point.Checkpoint.Content.Sequence != 2 || len(point.Receipts) != 2 {
+		t.Errorf("offered point = %v, expected sequence 2 with two receipts", point)
+	}
+	h = h.restart(schedule)
+	h.elapse(10 * second)
+	h.expectNoOperation(core.OperationSync)
+	h.expectPower(0)
+}
+
+func TestJobContinuesIfItsPartnerDoesNotVerifyItsState(t *testing.T) {
+	h, _, _ := startGrantedJob(t)
+	h.degrade()
+	h.capture(core.PurposePrecopy)
+	h.replicate("a")
+	h.capture(core.PurposeHandoff)
+	h.replicate()
+
+	h.elapse(10)
+
+	h.expectPower(100 * watt)
+	h.expectNoOperation(core.OperationSync)
+}
+
+func TestPartnerTakesOnlyItsOwnOffers(t *testing.T) {
+	h := newHarness(t)
+	h.disconnect()
+	task := newDispatchedTask(1, 0)
+	task.Cell, task.Dispatch.ResetEpoch, task.Dispatch.Partner = "a", 2, self
+	offer := &pb.HandoffOffer{Task: task}
+	if h.cell.AcceptHandoff("b", offer) == nil {
+		t.Error("the offer of a task on cell a was accepted from cell b")
+	}
+	for range 2 {
+		if err := h.cell.AcceptHandoff("a", offer); err != nil {
+			t.Fatal(err)
+		}
+		h.cell.Advance(h.now)
+	}
+	h.expectPower(0)
+
+	h.complete(core.OperationSync, core.Result{})
+
+	h.expectPower(600 * watt)
+}

@@ -1,0 +1,88 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// storedSchedule keeps the schedule on the cell's disk for as long as it cannot change: from the end of a session to the next
+// full schedule. A process that finds it resumes the dispatched jobs, each under the epoch that is granted for a reset.
+type storedSchedule struct {
+	// isRestored is set while the cell follows the schedule of an earlier process.
+	isRestored bool
+	// mayExist is set if the disk may have a schedule, and isCurrent if it needs no change before the next session.
+	mayExist, isCurrent bool
+	// operation is the write in progress, or nil.
+	operation *Operation
+	retry     backoff
+}
+
+// HasStoredSchedule reports whether the next process may find a schedule.
+func (c *Cell) HasStoredSchedule() bool { return c.stored.mayExist }
+
+// storeSchedule begins to write or to delete the schedule if that is due, and returns when it must be called again.
+func (c *Cell) storeSchedule() (wakeAt int64) {
+	s := &c.stored
+	if s.operation != nil || s.isCurrent || !c.hasSchedule || c.isSynchronized && !s.mayExist {
+		return Never
+	}
+	if c.now < s.retry.retryAt {
+		return s.retry.retryAt
+	}
+	var schedule *agentpb.ScheduleUpdate
+	if !c.isSynchronized {
+		schedule, s.isCurrent = c.exportSchedule(), true
+	}
+	if schedule != nil || s.mayExist {
+		s.mayExist, s.operation = true, &Operation{Kind: OperationStoreSchedule, Schedule: schedule, LedgerTime: c.getLedgerTime()}
+		c.startOperation(s.operation)
+	}
+	return Never
+}
+
+func (c *Cell) completeScheduleWrite(result Result) {
+	s := &c.stored
+	if result.Status == StatusOK {
+		s.mayExist, s.retry = s.operation.Schedule != nil, backoff{}
+	} else {
+		s.isCurrent = false
+		s.retry.recordFailure(c.now)
+	}
+	s.operation = nil
+}
+
+// exportSchedule returns what the next process needs, or nil if no job is dispatched to the cell. A secret is never written to a disk.
+func (c *Cell) exportSchedule() *agentpb.ScheduleUpdate {
+	if !slices.ContainsFunc(c.jobs.all, func(j *job) bool { return ledger.GetDispatch(j.record) != nil }) {
+		return nil
+	}
+	held := c.GetHeldSchedule()
+	tasks := slices.DeleteFunc(held.Tasks, func(task *ledgerpb.Task) bool { return len(task.Spec.Exec.GetSecrets()) > 0 })
+	return &agentpb.ScheduleUpdate{Record: c.backfill.record, Tasks: tasks, Objects: held.Objects}
+}
+
+// restoreSchedule makes the cell follow schedule, which may be nil, and claims each job that has neither ended nor used its grant.
+func (c *Cell) restoreSchedule(schedule *agentpb.ScheduleUpdate) {
+	if schedule == nil {
+		return
+	}
+	c.hasSchedule, c.stored = true, storedSchedule{isRestored: true, mayExist: true, isCurrent: true}
+	c.applyRecords(schedule)
+	for _, task := range schedule.Tasks {
+		j, epoch := c.findJob(task.Id), ledger.GetGrantedEpoch(task, c.config.Name)
+		if epoch == 0 || task.Cell != c.config.Name || task.Phase != ledger.PhaseActive || j.claim != nil || j.phase != phaseAbsent {
+			continue
+		}
+		resumePoint := &ledgerpb.CheckpointReport{Checkpoint: ledger.GetResumePoint(task)}
+		for _, point := range c.savedPoints {
+			if point.Instance.TaskId == j.id && point.Instance.Epoch == task.Epoch && ledger.CompareVersions(point.Checkpoint.Content, ledger.GetLastVersion(task)) > 0 {
+				resumePoint = point
+			}
+		}
+		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: task.Epoch}, Epoch: epoch, ResumePoint: resumePoint}, mayRun: true}
+		c.deriveTask(j)
+	}
+}

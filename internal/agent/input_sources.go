@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+)
+
+// taskInputNetwork is the inputs.Network of one task. It keeps what the servers answer in cell.inputSources, with which
+// the job is staged again where they cannot be asked: after a reset, and on its partner.
+type taskInputNetwork struct {
+	inputNetwork
+	taskID uint64
+}
+
+func (n taskInputNetwork) LocateInputs(ctx context.Context, request *agentpb.LocateInputsRequest) ([]*agentpb.InputSource, error) {
+	c, first := n.cell, int(request.FirstIndex)
+	c.mutex.Lock()
+	known, hasClaim := c.inputSources[n.taskID].GetSources(), c.core.HasClaim(n.taskID)
+	c.mutex.Unlock()
+	if hasClaim && first < len(known) {
+		return known[first:], nil
+	} else if hasClaim {
+		return nil, status.Errorf(codes.Unavailable, "the ledger has yet to adopt the instance of task %d on cell %s", n.taskID, c.name)
+	}
+	if first > len(known) { // Archives are located before the inputs that precede them.
+		request.FirstIndex = uint32(len(known))
+		if _, err := n.LocateInputs(ctx, request); err != nil {
+			return nil, err
+		}
+		request.FirstIndex = uint32(first)
+		return n.LocateInputs(ctx, request)
+	}
+	sources, err := n.inputNetwork.LocateInputs(ctx, request)
+	if err == nil {
+		c.mutex.Lock()
+		c.inputSources[n.taskID] = &agentpb.InputSources{Sources: slices.Concat(known[:first], sources, known[min(len(known), first+len(sources)):])}
+		c.mutex.Unlock()
+	}
+	return sources, err
+}

@@ -1,0 +1,58 @@
+package history
+
+import "slices"
+
+// Grants are the epochs under which a dispatched job may continue out of contact.
+type Grants struct {
+	ResetEpoch   uint64 `json:"reset_epoch,omitempty"`
+	HandoffEpoch uint64 `json:"handoff_epoch,omitempty"`
+	Partner      string `json:"partner,omitempty"`
+}
+
+// isGranting reports whether the record lets cell continue its job under epoch.
+func (r *TaskRecord) isGranting(cell string, epoch uint64) bool {
+	return epoch != 0 && (cell == r.Cell && epoch == r.Grants.ResetEpoch || cell == r.Grants.Partner && epoch == r.Grants.HandoffEpoch)
+}
+
+// findGrantor returns a revision that grants the epoch of start to its cell, or nil.
+func (t *Task) findGrantor(start *JobEvent) *Revision {
+	return findFirst(t.Revisions, func(revision *Revision) bool { return revision.isGranting(start.Cell, start.Epoch) })
+}
+
+// IsHandoff reports whether next has the instance that the record grants to its partner.
+func (r *TaskRecord) IsHandoff(next *TaskRecord) bool {
+	return next.IsStarted() && next.Cell != r.Cell && r.isGranting(next.Cell, next.Epoch)
+}
+
+// IsHandoffWithoutState reports whether revision passes the job of previous to its partner before it has begun or after it has succeeded.
+func (t *Task) IsHandoffWithoutState(previous, revision *Revision) bool {
+	hasEvent := func(kind string) bool {
+		return slices.ContainsFunc(t.Events, func(event *JobEvent) bool {
+			return event.Kind == kind && event.Epoch == previous.Epoch && event.ExitCode == 0
+		})
+	}
+	return previous.IsHandoff(&revision.TaskRecord) && (!hasEvent(JobStarted) || hasEvent(JobExited))
+}
+
+// checkGrantedEpoch checks that a new epoch is either the adoption of a grant, or exceeds every grant (P3).
+func (t *taskChecker) checkGrantedEpoch(previous, revision *Revision) {
+	if revision.Epoch == previous.Epoch || revision.IsStarted() && previous.isGranting(revision.Cell, revision.Epoch) {
+		return
+	}
+	if highest := max(previous.Grants.ResetEpoch, previous.Grants.HandoffEpoch); revision.Epoch <= highest {
+		t.report(RuleEpochOrder, revision.Received, "epoch %d on %q does not exceed the granted epoch %d", revision.Epoch, revision.Cell, highest)
+	}
+}
+
+// checkPartnerStart checks that a partner starts a job only after its source has stopped it (P3).
+func (t *taskChecker) checkPartnerStart(start *JobEvent) {
+	grantor := t.findGrantor(start)
+	if grantor == nil || start.Cell == grantor.Cell {
+		return
+	}
+	for _, event := range t.Events {
+		if event.Kind == JobStopped && event.Cell == grantor.Cell && event.Epoch == grantor.Epoch && event.Time > start.Time+clockTolerance {
+			t.report(RuleUnissuedInstance, start.Time, "%s started epoch %d %v before %s stopped epoch %d", start.Cell, start.Epoch, event.Time-start.Time, event.Cell, event.Epoch)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+)
+
+// partnerReportDelay bounds the milliseconds from a cell's connection to the arrival of its claims.
+const partnerReportDelay = 500
+
+// decideClaim adopts the instance that a cell has started under a granted epoch, if that continues the task's last
+// version. Otherwise, or if the cell has lost that instance, the task restarts from the newest point that is valid.
+func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
+	claim := report.GetClaim()
+	old := p.state.Task(claim.GetDispatched().GetTaskId())
+	if report.IsLost && ledger.IsStarted(old) && old.Cell == cellName && old.Epoch == claim.Epoch {
+		return p.restartLostClaim(now, old, report) // The previous leader has committed only the adoption.
+	}
+	grantedEpoch := ledger.GetGrantedEpoch(old, cellName)
+	isRelease := claim.GetEpoch() == 0 && cellName == old.GetCell()
+	if grantedEpoch == 0 || old.Epoch != claim.Dispatched.Epoch || claim.Epoch != grantedEpoch && !isRelease {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_EPOCH, "task %d grants no epoch=%d to cell %q", claim.GetDispatched().GetTaskId(), claim.GetEpoch(), cellName)
+	}
+	if cellName == old.Cell && p.awaitsPartner(now, old) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
+	}
+	task := lifecycle.CopyTask(old)
+	transaction := p.committer.NewTransaction(now, task)
+	isDescendant := claim.HasResult && report.HasJobEnded || p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName)
+	if !isDescendant || isRelease || !p.mayAdopt(now, task, cellName, report) {
+		lifecycle.ReleaseCell(now, task)
+		task.FencedInstance = nil
+		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+		return p.committer.CommitResult(transaction, commit.EmptyResult)
+	}
+	p.adoptInstance(now, task, cellName, report)
+	result := p.committer.CommitResult(transaction, commit.EmptyResult)
+	if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE && report.IsLost {
+		return p.restartLostClaim(now, task, report)
+	}
+	return result
+}
+
+// awaitsPartner reports whether the task's partner may yet claim its job. The task's own cell cannot tell, since its disk may have been rolled back.
+func (p *Planner) awaitsPartner(now int64, task *ledgerpb.Task) bool {
+	partner := p.fleet.cells.Get(task.Dispatch.Partner)
+	if partner == nil || partner.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
+		return false
+	}
+	return partner.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, partner.connectedAt)+partnerReportDelay
+}
+
+// mayAdopt reports whether the claimed job of task has ended, or else has its footprint on the named cell and the time to finish.
+func (p *Planner) mayAdopt(now int64, task *ledgerpb.Task, cellName string, report *ledgerpb.ClaimReport) bool {
+	if report.HasJobEnded {
+		return true
+	}
+	holdsFootprint := !ledger.IsEvicted(task) && (cellName == task.Cell || cellName == task.Move.GetTarget())
+	hasFootprint := holdsFootprint || ledger.GetInstanceFootprint(task.Spec).FitsIn(p.state.Cell(cellName).GetVacancy())
+	hasTime := cellName == task.Cell && lifecycle.GetReservationEnd(task) > now || now < lifecycle.ComputeRestartExpiry(task, &ledgerpb.Checkpoint{WorkDone: report.WorkDone})
+	return hasFootprint && hasTime && !ledger.IsStopping(task) && !ledger.HasJobExited(task) && ledger.MeetsRequirements(p.state.Cell(cellName).Record.Agent, task.Spec)
+}
+
+// adoptInstance gives task, a new record, the claimed instance. After a reset it keeps its reservation, and after a handoff it needs a new one.
+func (p *Planner) adoptInstance(now int64, task *ledgerpb.Task, cellName string, report *ledgerpb.ClaimReport) {
+	cause := lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED}
+	isHandoff := cellName != task.Cell
+	lifecycle.FenceInstance(now, task)
+	task.Epoch, task.Dispatch = report.Claim.Epoch, &ledgerpb.Dispatch{Epoch: report.Claim.Epoch, Start: task.Dispatch.Start}
+	task.WorkDone = min(max(task.WorkDone, report.WorkDone), maxWork)
+	if task.WorkDone > 0 || isHandoff {
+		gaps.RecordStart(task, now, task.WorkDone/task.Spec.Power)
+	}
+	if isHandoff {
+		cause.Reason = umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+		task.Cell, task.Reservation, task.Eviction = cellName, nil, nil
+		task.MoveCount++
+	}
+	if report.HasJobEnded {
+		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, cause).Cell = cellName
+		lifecycle.RecordJobEnd(now, task)
+		return
+	}
+	if !report.IsLost && lifecycle.ComputeUncoveredWork(task) > 0 && !ledger.IsOverrunning(task) {
+		if _, isContinued := p.continueTask(now, task, preemption.LevelNone); isContinued {
+			return
+		}
+	}
+	lifecycle.DecideTask(now, task, cause)
+}
+
+// restartLostClaim fences the adopted instance of old, which its cell no longer has, and keeps its last point.
+func (p *Planner) restartLostClaim(now int64, old *ledgerpb.Task, report *ledgerpb.ClaimReport) *ledgerpb.Result {
+	task := lifecycle.CopyTask(old)
+	transaction := p.committer.NewTransaction(now, task)
+	p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, task.Cell)
+	lifecycle.ReleaseCell(now, task)
+	task.FencedInstance = nil
+	p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+	return p.committer.CommitResult(transaction, commit.EmptyResult)
+}

@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// CanHoldPartnerCopy reports whether cell is or can become a replica of the task's object, if it needs one.
+func (m *Manager) CanHoldPartnerCopy(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
+	if !ledger.NeedsObject(task.Spec) {
+		return true
+	}
+	object := m.state.Object(task.Id)
+	if object == nil {
+		object = m.editObject(now, task)
+	}
+	canStore, hasConflict := checkReplicaStorage(now, cell, object, task)
+	return canStore && !hasConflict && CanTakeCopy(now, cell) && !m.IsPenalized(now, cell.Name)
+}
+
+// AddClaimedPoint records a version that the instance of task, a new record, has saved out of contact, unless the task has it
+// already. report may be nil. It reports whether that version is now the task's resume point, and the named cell holds it.
+func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport, cellName string) bool {
+	point, resumePoint := report.GetCheckpoint(), ledger.GetResumePoint(task)
+	if ledger.CompareVersions(point.GetContent(), resumePoint.GetContent()) == 0 {
+		return cellName == task.Cell || !ledger.HasData(point.GetContent()) || slices.Contains(resumePoint.Holders, cellName)
+	}
+	if point == nil {
+		return false
+	}
+	// The cell may have missed the last acknowledgement, whose outputs the version then lists again.
+	point, report = ledger.CopyMessage(point), ledger.CopyMessage(report)
+	if addedCount := point.OutputCount - task.Checkpoint.GetOutputCount(); addedCount < uint64(len(point.NewOutputs)) {
+		point.NewOutputs = point.NewOutputs[uint64(len(point.NewOutputs))-addedCount:]
+	}
+	report.Checkpoint, report.MoveAttempt = point, 0
+	if !ledger.NeedsObject(task.Spec) {
+		return !ledger.HasData(point.Content) && m.AddCheckpoint(transaction, task, point, nil) == nil
+	}
+	return m.addPoint(transaction, task, report, []string{cellName}) == nil
+}

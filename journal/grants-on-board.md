@@ -1,0 +1,41 @@
+# Resumption and handoff out of contact
+
+A cell that degraded in a gap moved 0 of 20 jobs, and one that was reset idled until contact. [dispatch](dispatch.md) has the model.
+
+## How a claimed instance runs
+
+| Option | Verdict |
+| --- | --- |
+| A second lifecycle in the agent | Not built. Starts, points, backfill, stop signals and exits would each exist twice. |
+| The agent derives the record that the ledger would commit, and follows it | Chosen. The source adds a `Move`, and the claimant the epoch and the point. Only the report differs. |
+
+## How the partner learns of the task
+
+| Option | Verdict |
+| --- | --- |
+| The task is in the partner's schedule too | Not built. It doubles the task records on the uplink, and needs an index of tasks by partner. |
+| The source sends its record with the offer | Chosen. The partner checks that the peer is the task's cell, and that both are replicas. The ledger checks the grant again. |
+
+## When the schedule is stored
+
+Only from the end of a session to the next full schedule, when it cannot change. Writing every update would cost a sync for each, and a schedule from before a
+reset in contact would rerun jobs that the ledger has since given to others. The price: a reset in the 1.5 s before the session times out finds no schedule.
+A restored schedule deletes no object, since a rolled-back one could omit a counted copy.
+
+## Differences from the model
+
+- The model compares a claim's base with the ledger's lineage. The planner instead records the claim's resume point, which is refused unless it follows the task's last
+  version. That also adopts a job whose cell missed the last acknowledgement.
+- A single adoption needs no record. A registration names the dispatched epoch of each claim, so it fences a granted epoch that another process has had adopted.
+- The model has no results. At a degradation late in a gap, most of a cell's work is finished results, which the first version left to die with it.
+  The partner now stores them again under its grant, like a collecting instance. That needs no release, since nothing runs twice.
+
+## What the simulation found
+
+The fault "failure in a gap" degrades, resets and rolls back cells during an announced gap. In 2,400 seeds the ledger adopted 243 handoffs and 371 resumptions.
+
+- The ledger could drop the partner's replica before the claim arrived. The partner then deleted the points of its running instance (3 seeds). A claim now pins its object.
+- A dispatched task that had not begun was moved like a running one, and its instance was created before its earliest start (2 seeds). It now returns to the backlog.
+- A dispatched job whose reservation had ended before its record arrived never started, while the planner believed it done (1 seed).
+
+An independent test found that no dispatched program with an input started in a gap: the start discarded what was staged, and asked the servers again.
