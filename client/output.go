@@ -33,6 +33,11 @@ func (c *Client) ListStateFiles(ctx context.Context, tenant, requestID string) (
 	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID, CheckpointState: true})
 }
 
+// ListFailureFiles is ListOutputs for the files that a failed task has kept by its failure paths.
+func (c *Client) ListFailureFiles(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
+	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID, FailureFiles: true})
+}
+
 func (c *Client) listFiles(ctx context.Context, request *umbrav1.ListOutputsRequest) (outputs []*umbrav1.OutputFile, err error) {
 	for request.AfterName = new(""); ; request.AfterName = &outputs[len(outputs)-1].Name {
 		var page *umbrav1.ListOutputsResponse
@@ -59,6 +64,11 @@ func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, 
 // DownloadStateFiles is DownloadOutputs for files from ListStateFiles.
 func (c *Client) DownloadStateFiles(ctx context.Context, tenant, requestID string, files []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
 	return c.downloadFiles(ctx, tenant, requestID, files, directory, &outputDownload{onProgress: onProgress, isState: true})
+}
+
+// DownloadFailureFiles is DownloadOutputs for files from ListFailureFiles.
+func (c *Client) DownloadFailureFiles(ctx context.Context, tenant, requestID string, files []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
+	return c.downloadFiles(ctx, tenant, requestID, files, directory, &outputDownload{onProgress: onProgress, isFailure: true})
 }
 
 func (c *Client) downloadFiles(ctx context.Context, tenant, requestID string, outputs []*umbrav1.OutputFile, directory string, download *outputDownload) error {
@@ -108,7 +118,7 @@ func (c *Client) downloadFiles(ctx context.Context, tenant, requestID string, ou
 type outputDownload struct {
 	task                  *umbrav1.Task
 	onProgress            ProgressFunc
-	isState               bool
+	isState, isFailure    bool
 	doneBytes, totalBytes int64
 	// pending holds the unfinished files of the present batch, and queued those of later ones.
 	pending, queued []*fileDownload
@@ -131,7 +141,7 @@ func (d *outputDownload) transferBatch(ctx context.Context, c *Client) error {
 }
 
 func (d *outputDownload) newRequest() *umbrav1.ReadOutputsRequest {
-	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId, IncludeSha256: true, CheckpointState: d.isState}
+	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId, IncludeSha256: true, CheckpointState: d.isState, FailureFiles: d.isFailure}
 	for _, file := range d.pending {
 		request.Ranges = append(request.Ranges, &umbrav1.OutputRange{Name: file.name, Offset: file.offset})
 	}

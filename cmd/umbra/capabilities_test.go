@@ -55,6 +55,8 @@ func TestLabelsAndDevicesOnTwoShards(t *testing.T) {
 	expectCommand(t, submit+"--synthetic --network", exitTaskFailed, "REQUIREMENTS_UNMET", "it needs network=true")
 	expectCommand(t, submit+"--synthetic --resource gpu=1.5", exitUsage, "spec.resources")
 
+	expectCommand(t, "run --resource gpu=2 -- printenv UMBRA_DEVICES", 0, "0,1")
+
 	image := imagetest.Build(t, nil)
 	config := require.Value(image.ConfigFile())
 	config.OS, config.Architecture = "linux", "not-"+runtime.GOARCH

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -36,8 +37,12 @@ func newRunCommand() *cobra.Command {
 	command.Long = `Submit one task, print its logs as they arrive, download its outputs to the present directory,
 and exit with its exit status. SIGINT, SIGTERM, SIGHUP and a closed pipe cancel the task.
 
-The defaults are 100W for 10m, with a day to spare before the deadline. A task file replaces them, and flags override that.`
-	readTasks := addTaskSourceFlags(command, setRunDefaults)
+The defaults are 100W besides the draw of its devices, for 10m, with a day to spare before the deadline. A task file replaces them, and flags override that.`
+	var hasDefaultPower bool
+	readTasks := addTaskSourceFlags(command, func(task *taskfile.Task) {
+		hasDefaultPower = task.Spec.PowerWatts == 0
+		setRunDefaults(task)
+	})
 	uploadPaths := command.Flags().StringArray("upload", nil, "local `file` that the job finds under the same relative path in /umbra/inputs")
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		requests, err := readTasks(arguments)
@@ -48,6 +53,11 @@ The defaults are 100W for 10m, with a day to spare before the deadline. A task f
 			return newUsageError("expected exactly one task, with a command; use 'umbra task submit' for others")
 		}
 		request := requests[0]
+		if hasDefaultPower {
+			if err := addDevicePower(command.Context(), cluster, request.Spec); err != nil {
+				return err
+			}
+		}
 		for _, path := range *uploadPaths {
 			name, err := uploadByContent(command.Context(), cluster, path)
 			if err != nil {
@@ -105,6 +115,24 @@ func setRunDefaults(task *taskfile.Task) {
 	task.Spec.PowerWatts = cmp.Or(task.Spec.PowerWatts, defaultRunWatts)
 	task.Spec.Duration = cmp.Or(task.Spec.Duration, task.Spec.MaxDuration, durationpb.New(defaultRunDuration))
 	task.SetDefaultDeadline(task.Spec.Duration.AsDuration() + defaultRunSlack)
+}
+
+// addDevicePower raises the power of spec by what its devices draw on the cells where that is highest.
+func addDevicePower(ctx context.Context, cluster *connection, spec *umbrav1.TaskSpec) error {
+	if len(spec.Resources) == 0 {
+		return nil
+	}
+	var deviceWatts float64
+	for platform, err := range cluster.ListPlatforms(ctx) {
+		if err != nil {
+			return err
+		}
+		for _, class := range platform.CellClasses {
+			deviceWatts = max(deviceWatts, class.Devices.GetPowerWatts()*math.Ceil(spec.Resources[class.Devices.GetKind()]))
+		}
+	}
+	spec.PowerWatts += deviceWatts
+	return nil
 }
 
 // uploadByContent stores a file under a name that follows from its content, so that it is sent only once.

@@ -198,6 +198,23 @@ func describeStopSignal(spec *umbrav1.TaskSpec) string {
 	return spec.StopSignal + ", with a grace period of " + units.FormatDuration(spec.StopGracePeriod.AsDuration())
 }
 
+func describeRetries(spec *umbrav1.TaskSpec) string {
+	if spec.MaxAttempts < 2 {
+		return ""
+	}
+	description := formatCount(int(spec.MaxAttempts), "attempt")
+	if spec.RetryBackoff != nil {
+		description += ", with a backoff from " + units.FormatDuration(spec.RetryBackoff.AsDuration())
+	}
+	if len(spec.RetryExitCodes) > 0 {
+		description += fmt.Sprint(", after the exit codes ", spec.RetryExitCodes)
+	}
+	if spec.MaxMemoryBytes > 0 {
+		description += fmt.Sprintf(", with %s of memory and up to %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.MaxMemoryBytes))
+	}
+	return description
+}
+
 func describeRequest(spec *umbrav1.TaskSpec) string {
 	description := units.FormatWatts(spec.PowerWatts) + " for " + units.FormatDuration(spec.Duration.AsDuration())
 	if spec.MinPowerWatts > 0 && spec.MinPowerWatts < spec.PowerWatts {
@@ -235,6 +252,8 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		rows.addField("Command", formatShellCommand(spec.GetExec().GetCommand()))
 		rows.addField("Checkpoint mode", describeCheckpointMode(task))
 		rows.addField("Checkpoint failure", task.CheckpointFailure)
+		rows.addField("Retries", describeRetries(spec))
+		rows.addField("Kept on failure", strings.Join(spec.FailurePaths, ", "))
 		rows.addField("Stop signal", describeStopSignal(spec))
 		rows.addField("Labels", formatLabels(spec.Labels))
 		rows.addField("Requires", formatLabels(spec.Requirements))

@@ -18,7 +18,7 @@ import (
 
 func newTaskOutputsCommand() *cobra.Command {
 	var outputDirectory string
-	var isState bool
+	var isState, isFailure bool
 	filter := &filterFlags{}
 	command := &cobra.Command{
 		Use:   "outputs {ID [NAME...] | --group NAME | --label KEY=VALUE}",
@@ -29,7 +29,7 @@ command again to resume, or to get the outputs that were committed since.
 With a filter, the outputs of each task are in a directory named after it.
 
 With --state the files are those of the last checkpoint of a task that failed or
-was rejected.`,
+was rejected, and with --failure-files those that its --keep-on-failure names.`,
 		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued\n  umbra task outputs --group arctic --output results",
 		ValidArgsFunction: completeRequestIDs,
 		PreRunE:           func(command *cobra.Command, _ []string) error { return refuseEmptyFlags(command.Flags(), "output") },
@@ -37,6 +37,8 @@ was rejected.`,
 			listFiles, downloadFiles := cluster.ListOutputsWithDirectories, cluster.DownloadOutputs
 			if isState {
 				listFiles, downloadFiles = cluster.ListStateFiles, cluster.DownloadStateFiles
+			} else if isFailure {
+				listFiles, downloadFiles = cluster.ListFailureFiles, cluster.DownloadFailureFiles
 			}
 			if strings.HasPrefix(outputDirectory, objectstore.Scheme) {
 				destination, err := objectstore.Open(outputDirectory)
@@ -75,6 +77,8 @@ was rejected.`,
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "", "`directory` to download to, or s3://BUCKET/PREFIX")
 	command.Flags().BoolVar(&isState, "state", false, "select the files of the last checkpoint instead of the outputs")
+	command.Flags().BoolVar(&isFailure, "failure-files", false, "select the files that a failed task has kept instead of the outputs")
+	command.MarkFlagsMutuallyExclusive("state", "failure-files")
 	filter.addNameFlags(command)
 	return command
 }

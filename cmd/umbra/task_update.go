@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,21 +109,29 @@ func cancelMatchingTasks(command *cobra.Command, cluster *connection, flags *fil
 }
 
 // addChangeFlags adds the flags of the fields that a task may change. The returned function reads their values.
-func addChangeFlags(command *cobra.Command) (getChanges func() *umbrav1.TaskChanges) {
+func addChangeFlags(command *cobra.Command, canResize bool) (getChanges func() *umbrav1.TaskChanges) {
 	changed := taskfile.NewTask(time.Now())
 	usages := map[string]string{
 		"deadline":     "new `time` by which the job must finish: 6h from now, or 2027-01-07T18:00:00Z",
 		"priority":     "new `class`: critical, standard or batch",
 		"max-duration": "new `duration` after which the job fails",
 	}
+	if canResize {
+		usages["power"], usages["memory"], usages["state"] = "new `power` that the job draws", "larger `size` of the job's memory", "larger `size` of the job's state directory"
+	}
 	for _, field := range taskfile.Fields() {
 		if usage, isChangeable := usages[field.Name]; isChangeable {
-			command.Flags().Func(field.Name, usage, func(value string) error { return changed.Set(field, value) })
+			// The filter has the flag --state.
+			command.Flags().Func(strings.Replace(field.Name, "state", "state-bytes", 1), usage, func(value string) error { return changed.Set(field, value) })
 		}
 	}
 	completeFlag(command, "priority", listEnumNames[umbrav1.Priority]()...)
 	return func() *umbrav1.TaskChanges {
-		return &umbrav1.TaskChanges{Deadline: changed.Spec.Deadline, Priority: changed.Spec.Priority, MaxDuration: changed.Spec.MaxDuration}
+		spec := changed.Spec
+		return &umbrav1.TaskChanges{
+			Deadline: spec.Deadline, Priority: spec.Priority, MaxDuration: spec.MaxDuration,
+			PowerWatts: spec.PowerWatts, MemoryBytes: spec.MemoryBytes, StateBytes: spec.StateBytes,
+		}
 	}
 }
 
@@ -134,7 +143,7 @@ func newTaskUpdateCommand() *cobra.Command {
 		Example:           "  umbra task update mosaic-17 --deadline 12h\n  umbra task update --group arctic --priority batch",
 		ValidArgsFunction: completeRequestIDs,
 	}
-	getChanges, filter := addChangeFlags(command), addFilterFlags(command)
+	getChanges, filter := addChangeFlags(command, false), addFilterFlags(command)
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		changes := getChanges()
 		if changes.Deadline == nil && changes.Priority == 0 && changes.MaxDuration == nil {
@@ -161,10 +170,10 @@ func newTaskRequeueCommand() *cobra.Command {
 		Short: "Continue failed or rejected tasks from their last checkpoints",
 		Long: `Continue failed or rejected tasks from their last checkpoints. Each keeps its ID and its
 committed outputs, and gets its attempts again. A task is requeued after those that it depends on.`,
-		Example:           "  umbra task requeue mosaic-17 --deadline 6h\n  umbra task requeue --group arctic",
+		Example:           "  umbra task requeue mosaic-17 --deadline 6h --memory 8GB\n  umbra task requeue --group arctic",
 		ValidArgsFunction: completeRequestIDs,
 	}
-	getChanges, filter := addChangeFlags(command), addFilterFlags(command)
+	getChanges, filter := addChangeFlags(command, true), addFilterFlags(command)
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		selected, err := selectTasks(command, cluster, arguments, filter)
 		if err != nil {

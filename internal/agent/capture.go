@@ -179,6 +179,9 @@ func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation
 		result.Failure = "commit outputs: " + err.Error()
 		partialOutputs = slices.DeleteFunc(declared, func(output *umbrav1.Output) bool { return w.capturedOutputs.HasFile(output.Name) })
 	}
+	if keeping, isKeeping := w.instance.(driver.FailureKeeping); isKeeping {
+		keeping.KeepFailureFiles(ctx)
+	}
 	result.SuspectedCellFault, err = w.findSpaceShortage()
 	return partialOutputs, err
 }

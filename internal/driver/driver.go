@@ -22,6 +22,8 @@ const (
 	OutputDirectoryName = "outputs"
 	// LogDirectoryName holds the job's bounded stdout and stderr.
 	LogDirectoryName = "logs"
+	// FailureDirectoryName holds the files of Spec.FailurePaths. They are no outputs, so the job can still resume.
+	FailureDirectoryName = "failure"
 )
 
 // ImageDirectoryName is the subdirectory of Job.StateDirectory with the image of a job
@@ -134,6 +136,8 @@ type Exit struct {
 	Code int32
 	// Failure is nonempty if the driver ended the job, for example over a limit.
 	Failure string
+	// IsOutOfMemory, with Failure, says that the limit was Spec.MemoryBytes.
+	IsOutOfMemory bool
 	// Interrupted is set if the instance ends through no fault of the job. It has
 	// no result and costs no attempt, and the job resumes from its last checkpoint.
 	Interrupted bool
@@ -182,6 +186,12 @@ type Cooperating interface {
 	// StageDeclaredOutputs stages the files of Spec.OutputPaths after an exit with status 0, and returns
 	// them, new or not. It does so for as many as it can in spite of an error, and may be repeated.
 	StageDeclaredOutputs(ctx context.Context) ([]*umbrav1.Output, error)
+}
+
+// FailureKeeping is an [Instance] whose job may leave files for its tenant when it fails.
+type FailureKeeping interface {
+	// KeepFailureFiles copies as many files of Spec.FailurePaths as it can to FailureDirectoryName. It may be repeated.
+	KeepFailureFiles(ctx context.Context)
 }
 
 // Imaging is a [Cooperating] instance that may run in process mode.

@@ -107,7 +107,7 @@ func MergeAmendments(base, changes *ledgerpb.Amendment) *ledgerpb.Amendment {
 	}
 	return &ledgerpb.Amendment{
 		Deadline: cmp.Or(changes.GetDeadline(), base.GetDeadline()), Priority: cmp.Or(changes.GetPriority(), base.GetPriority()),
-		MaxDuration: duration.GetMaxDuration(), MayOverrun: duration.GetMayOverrun(),
+		MaxDuration: duration.GetMaxDuration(), MayOverrun: duration.GetMayOverrun(), Size: cmp.Or(changes.GetSize(), base.GetSize()),
 	}
 }
 
@@ -115,11 +115,17 @@ func MergeAmendments(base, changes *ledgerpb.Amendment) *ledgerpb.Amendment {
 func SetAmendment(task *ledgerpb.Task, changes *ledgerpb.Amendment) bool {
 	present := GetAmendment(task.Spec)
 	amendment := MergeAmendments(present, changes)
+	if task.Cell != "" && !IsFinished(task) { // A restore can repeat a requeue after the task has been placed with its earlier size.
+		amendment.Size = present.Size
+	}
 	if proto.Equal(amendment, present) {
 		return false
 	}
+	if amendment.Size.GetPower() != present.Size.GetPower() { // Both follow from the earlier power.
+		task.Prediction, task.ExtraWork = nil, 0
+	}
 	spec := ReviseSpec(task)
-	spec.Original = cmp.Or(spec.Original, present)
+	spec.Original = MergeAmendments(present, spec.Original)
 	ApplyAmendment(spec, amendment)
 	return true
 }

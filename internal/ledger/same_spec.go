@@ -65,13 +65,14 @@ func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 
 // GetAmendment returns the present values of the fields of spec that its tenant may change.
 func GetAmendment(spec *ledgerpb.Spec) *ledgerpb.Amendment {
-	return &ledgerpb.Amendment{Deadline: spec.Deadline, Priority: spec.Priority, MaxDuration: spec.MaxDuration, MayOverrun: spec.MayOverrun}
+	return &ledgerpb.Amendment{Deadline: spec.Deadline, Priority: spec.Priority, MaxDuration: spec.MaxDuration, MayOverrun: spec.MayOverrun, Size: GetJobSize(spec)}
 }
 
 // ApplyAmendment sets every field of spec, which no record has yet, that amendment has.
 func ApplyAmendment(spec *ledgerpb.Spec, amendment *ledgerpb.Amendment) {
 	spec.Deadline, spec.Priority = amendment.Deadline, amendment.Priority
 	spec.MaxDuration, spec.MayOverrun = amendment.MaxDuration, amendment.MayOverrun
+	applyJobSize(spec, amendment.Size)
 }
 
 // undoRevisions removes from stored, a copy, what the planner has added to it. An amended
@@ -88,6 +89,7 @@ func undoRevisions(stored, submitted *ledgerpb.Spec, ignoresOverrun bool) {
 			stored.MaxDuration, stored.MayOverrun = original.MaxDuration, original.MayOverrun
 		}
 	}
+	undoResizing(stored, submitted)
 	stored.Original, stored.Revision, stored.UnpackedBytes, stored.CoveredUnpackedBytes = nil, 0, 0, 0
 	stored.ImageArchitecture = ""
 	if stored.Pipeline != nil {

@@ -23,7 +23,7 @@ func computeSpecWeight(spec *ledgerpb.Spec) int64 {
 	if byteCount < specBytesPerTask {
 		return 0
 	}
-	listEntryCount := len(spec.Platforms) + len(spec.Cells) + len(spec.OutputPaths) + len(spec.Exec.GetCommand()) + len(spec.Pipeline.GetDependsOn())
+	listEntryCount := len(spec.Platforms) + len(spec.Cells) + len(spec.OutputPaths) + len(spec.FailurePaths) + len(spec.Exec.GetCommand()) + len(spec.Pipeline.GetDependsOn())
 	mapEntryCount := len(spec.Labels) + len(spec.Requirements) + len(spec.Exec.GetEnv()) + len(spec.Exec.GetSecrets())
 	memory := byteCount + inputMemory*len(spec.Inputs) + mapEntryMemory*mapEntryCount + listEntryMemory*listEntryCount
 	return int64(max(byteCount/specBytesPerTask, memory/specMemoryPerTask))

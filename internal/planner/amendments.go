@@ -26,7 +26,8 @@ func refuseRejection(task *ledgerpb.Task) *ledgerpb.Result {
 	switch decision := task.Decision; decision.Reason {
 	case umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:
 		return refuseAmendment(task, "its dependency %q did not succeed", decision.Dependency)
-	case umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
+	case umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED,
+		umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET, umbrav1.ReasonCode_REASON_CODE_POWER_BELOW_DEVICES:
 		return refuseAmendment(task, "it would be rejected with %s", decision.Reason)
 	}
 	return refuseAmendment(task, "it could not finish by deadline=%s", formatTime(task.Spec.Deadline))
@@ -45,7 +46,7 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	if refusal := checkPins(now, command.SubmissionDeadline); refusal != nil {
 		return refusal
 	}
-	if !ledger.SetAmendment(task, command.Changes) {
+	if !ledger.SetAmendment(task, command.Changes) && command.Size == nil {
 		return nil
 	}
 	spec := task.Spec
@@ -192,7 +193,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
 	task.Approved, task.Verdict = false, nil
 	task.RequeuedAt = now
-	if refusal := cmp.Or(p.checkLiveTasks(owner), p.amendSpec(now, task, command)); refusal != nil {
+	if refusal := cmp.Or(p.checkLiveTasks(owner), resizeTask(task, command.Size), p.amendSpec(now, task, command)); refusal != nil {
 		return refusal
 	}
 	displaced, refusal := p.readmitTask(now, task, owner)

@@ -107,7 +107,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		}
 	}
 	defer p.liveness.RecordJobOutcome(now, old, report)
-	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
+	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task, report) {
 		lifecycle.RecordEngineFault(task, report.EngineFault)
 		if !isCellAtFault {
 			p.avoidFailedCell(now, task)
@@ -117,6 +117,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		}
 		lifecycle.ReleaseCell(now, task)
 		task.FencedInstance = nil
+		if !isCellAtFault {
+			p.applyRetryPolicy(now, task, report)
+		}
 		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 		return p.committer.CommitResult(transaction, commit.EmptyResult)
 	}
@@ -130,11 +133,6 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
 	}
 	return p.committer.CommitResult(transaction, commit.EmptyResult)
-}
-
-// canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.
-func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
-	return task.FailedAttempts < task.Spec.MaxAttempts && computeRestartSlack(now, task) > 0
 }
 
 // failUnreportedTasks fails the started tasks of a connected cell that have reported no exit by exitTimeout

@@ -42,6 +42,12 @@ func (s *taskService) amendTask(ctx context.Context, request amendRequest, amend
 	if amend.Changes, err = convert.ToLedgerAmendment(request.GetChanges()); err != nil {
 		return nil, err
 	}
+	if amend.Size, err = convert.ToLedgerJobSize(request.GetChanges()); err != nil {
+		return nil, err
+	}
+	if command.GetUpdate() != nil && amend.Size != nil {
+		return nil, status.Error(codes.InvalidArgument, "changes has power_watts, memory_bytes or state_bytes, which only RequeueTask takes")
+	}
 	if command.GetUpdate() != nil && proto.Size(amend.Changes) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "changes needs a deadline, a priority or a max_duration")
 	}

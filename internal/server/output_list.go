@@ -86,8 +86,8 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 		}
 		return err
 	}
-	listsDirectories := request.IncludeEmptyDirectories && !request.CheckpointState
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, addEntry)
+	listsDirectories := request.IncludeEmptyDirectories && !request.CheckpointState && !request.FailureFiles
+	tree, err := s.openTaskFiles(ctx, key, request, addEntry)
 	if tree != nil {
 		if listsDirectories {
 			err = convertCellError(ctx, visitEmptyOutputDirectories(tree, addEntry))

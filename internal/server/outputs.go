@@ -79,10 +79,21 @@ func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kin
 	return tree, nil
 }
 
-// openTaskFiles opens a task's outputs, or the state that it keeps, and visits their files. The tree may be nil.
-func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool, visit fileVisitor) (*checkpoint.RemoteTree, error) {
+// fileSelection is a ListOutputsRequest or a ReadOutputsRequest.
+type fileSelection interface {
+	GetCheckpointState() bool
+	GetFailureFiles() bool
+}
+
+// openTaskFiles opens a task's outputs, or the state or the failure files that it keeps, and visits their files. The tree may be nil.
+func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, selection fileSelection, visit fileVisitor) (*checkpoint.RemoteTree, error) {
 	kind, prefix := checkpoint.ResultTree, outputPrefix
-	if isState {
+	switch {
+	case selection.GetFailureFiles() && selection.GetCheckpointState():
+		return nil, status.Error(codes.InvalidArgument, "failure_files excludes checkpoint_state")
+	case selection.GetFailureFiles():
+		prefix = driver.FailureDirectoryName + "/"
+	case selection.GetCheckpointState():
 		kind, prefix = checkpoint.StateTree, ""
 		if task, _, err := s.findTaskData(ctx, key); err != nil {
 			return nil, err
@@ -149,7 +160,7 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 	for _, requested := range request.Ranges {
 		files[requested.Name] = checkpoint.FileInfo{}
 	}
-	tree, err := s.openTaskFiles(ctx, key, request.CheckpointState, func(name string, file checkpoint.FileInfo) error {
+	tree, err := s.openTaskFiles(ctx, key, request, func(name string, file checkpoint.FileInfo) error {
 		if _, isRequested := files[name]; isRequested {
 			files[name] = file
 		}

@@ -82,8 +82,10 @@ type ListOutputsRequest struct {
 	AfterName *string `protobuf:"bytes,4,opt,name=after_name,json=afterName,proto3,oneof" json:"after_name,omitempty"`
 	// Also list each empty directory of the outputs, with a name that ends in "/". Ignored with checkpoint_state.
 	IncludeEmptyDirectories bool `protobuf:"varint,5,opt,name=include_empty_directories,json=includeEmptyDirectories,proto3" json:"include_empty_directories,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// List the files that a failed task has kept by its failure_paths instead. It excludes checkpoint_state.
+	FailureFiles  bool `protobuf:"varint,520,opt,name=failure_files,json=failureFiles,proto3" json:"failure_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOutputsRequest) Reset() {
@@ -147,6 +149,13 @@ func (x *ListOutputsRequest) GetAfterName() string {
 func (x *ListOutputsRequest) GetIncludeEmptyDirectories() bool {
 	if x != nil {
 		return x.IncludeEmptyDirectories
+	}
+	return false
+}
+
+func (x *ListOutputsRequest) GetFailureFiles() bool {
+	if x != nil {
+		return x.FailureFiles
 	}
 	return false
 }
@@ -267,6 +276,7 @@ type ReadOutputsRequest struct {
 	IncludeSha256 bool `protobuf:"varint,4,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
 	// As in ListOutputsRequest.
 	CheckpointState bool `protobuf:"varint,5,opt,name=checkpoint_state,json=checkpointState,proto3" json:"checkpoint_state,omitempty"`
+	FailureFiles    bool `protobuf:"varint,520,opt,name=failure_files,json=failureFiles,proto3" json:"failure_files,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -332,6 +342,13 @@ func (x *ReadOutputsRequest) GetIncludeSha256() bool {
 func (x *ReadOutputsRequest) GetCheckpointState() bool {
 	if x != nil {
 		return x.CheckpointState
+	}
+	return false
+}
+
+func (x *ReadOutputsRequest) GetFailureFiles() bool {
+	if x != nil {
+		return x.FailureFiles
 	}
 	return false
 }
@@ -675,7 +692,7 @@ var File_umbra_v1_output_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_output_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/output.proto\x12\bumbra.v1\"\xe5\x01\n" +
+	"\x15umbra/v1/output.proto\x12\bumbra.v1\"\x8b\x02\n" +
 	"\x12ListOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -683,7 +700,8 @@ const file_umbra_v1_output_proto_rawDesc = "" +
 	"\x10checkpoint_state\x18\x03 \x01(\bR\x0fcheckpointState\x12\"\n" +
 	"\n" +
 	"after_name\x18\x04 \x01(\tH\x00R\tafterName\x88\x01\x01\x12:\n" +
-	"\x19include_empty_directories\x18\x05 \x01(\bR\x17includeEmptyDirectoriesB\r\n" +
+	"\x19include_empty_directories\x18\x05 \x01(\bR\x17includeEmptyDirectories\x12$\n" +
+	"\rfailure_files\x18\x88\x04 \x01(\bR\ffailureFilesB\r\n" +
 	"\v_after_name\"`\n" +
 	"\x13ListOutputsResponse\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.umbra.v1.OutputFileR\aoutputs\x12\x19\n" +
@@ -692,14 +710,15 @@ const file_umbra_v1_output_proto_rawDesc = "" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xcc\x01\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xf2\x01\n" +
 	"\x12ReadOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x15.umbra.v1.OutputRangeR\x06ranges\x12%\n" +
 	"\x0einclude_sha256\x18\x04 \x01(\bR\rincludeSha256\x12)\n" +
-	"\x10checkpoint_state\x18\x05 \x01(\bR\x0fcheckpointState\"9\n" +
+	"\x10checkpoint_state\x18\x05 \x01(\bR\x0fcheckpointState\x12$\n" +
+	"\rfailure_files\x18\x88\x04 \x01(\bR\ffailureFiles\"9\n" +
 	"\vOutputRange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"m\n" +

@@ -552,7 +552,7 @@ type TaskSpec struct {
 	EarliestStart *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=earliest_start,json=earliestStart,proto3" json:"earliest_start,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Inputs        []*Input               `protobuf:"bytes,13,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	// Paths in the state directory that commit as outputs with the job's success.
+	// Paths or patterns, such as "tiles/*.tif", in the state directory that commit as outputs with the job's success.
 	OutputPaths []string `protobuf:"bytes,14,rep,name=output_paths,json=outputPaths,proto3" json:"output_paths,omitempty"`
 	// Default: 1 GiB for exec, and otherwise 0.
 	MemoryBytes int64 `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
@@ -586,7 +586,16 @@ type TaskSpec struct {
 	// The labels that the job's cell must have. Every cell has "arch", and "network" with "true" or "false".
 	Requirements map[string]string `protobuf:"bytes,520,rep,name=requirements,proto3" json:"requirements,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// One kind of device, such as "gpu", with a whole number or a fraction of one device. min_power_watts must exceed their draw.
-	Resources     map[string]float64 `protobuf:"bytes,521,rep,name=resources,proto3" json:"resources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Resources map[string]float64 `protobuf:"bytes,521,rep,name=resources,proto3" json:"resources,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The next three require exec and a max_attempts above 1.
+	// The delay before the second attempt. It doubles with each further one, and takes at most half of the slack.
+	RetryBackoff *durationpb.Duration `protobuf:"bytes,522,opt,name=retry_backoff,json=retryBackoff,proto3" json:"retry_backoff,omitempty"`
+	// If set, a failure with any other exit code is final.
+	RetryExitCodes []int32 `protobuf:"varint,523,rep,packed,name=retry_exit_codes,json=retryExitCodes,proto3" json:"retry_exit_codes,omitempty"`
+	// After the job has run out of memory, its next attempt gets twice its memory_bytes, up to this.
+	MaxMemoryBytes int64 `protobuf:"varint,524,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
+	// Requires exec. Paths or patterns in the state directory whose files are kept if the task fails.
+	FailurePaths  []string `protobuf:"bytes,525,rep,name=failure_paths,json=failurePaths,proto3" json:"failure_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +847,34 @@ func (x *TaskSpec) GetRequirements() map[string]string {
 func (x *TaskSpec) GetResources() map[string]float64 {
 	if x != nil {
 		return x.Resources
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetRetryBackoff() *durationpb.Duration {
+	if x != nil {
+		return x.RetryBackoff
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetRetryExitCodes() []int32 {
+	if x != nil {
+		return x.RetryExitCodes
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetMaxMemoryBytes() int64 {
+	if x != nil {
+		return x.MaxMemoryBytes
+	}
+	return 0
+}
+
+func (x *TaskSpec) GetFailurePaths() []string {
+	if x != nil {
+		return x.FailurePaths
 	}
 	return nil
 }
@@ -2380,7 +2417,7 @@ var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc4\f\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x0e\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -2417,7 +2454,11 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"depends_on\x18Q \x03(\tR\tdependsOn\x12,\n" +
 	"\x05array\x18R \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x12I\n" +
 	"\frequirements\x18\x88\x04 \x03(\v2$.umbra.v1.TaskSpec.RequirementsEntryR\frequirements\x12@\n" +
-	"\tresources\x18\x89\x04 \x03(\v2!.umbra.v1.TaskSpec.ResourcesEntryR\tresources\x1a9\n" +
+	"\tresources\x18\x89\x04 \x03(\v2!.umbra.v1.TaskSpec.ResourcesEntryR\tresources\x12?\n" +
+	"\rretry_backoff\x18\x8a\x04 \x01(\v2\x19.google.protobuf.DurationR\fretryBackoff\x12)\n" +
+	"\x10retry_exit_codes\x18\x8b\x04 \x03(\x05R\x0eretryExitCodes\x12)\n" +
+	"\x10max_memory_bytes\x18\x8c\x04 \x01(\x03R\x0emaxMemoryBytes\x12$\n" +
+	"\rfailure_paths\x18\x8d\x04 \x03(\tR\ffailurePaths\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
@@ -2734,58 +2775,59 @@ var file_umbra_v1_task_proto_depIdxs = []int32{
 	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
 	26, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
 	27, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
-	30, // 15: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
-	28, // 16: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	29, // 17: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	31, // 18: umbra.v1.Dispatch.start:type_name -> google.protobuf.Timestamp
-	31, // 19: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 20: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 21: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	31, // 22: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	31, // 23: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 24: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	31, // 25: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 26: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	31, // 27: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	14, // 28: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	15, // 29: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	16, // 30: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	17, // 31: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	13, // 32: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
-	31, // 33: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	31, // 34: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	31, // 35: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	21, // 36: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	31, // 37: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	19, // 38: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	30, // 39: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
-	2,  // 40: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	18, // 41: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 42: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	31, // 43: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	31, // 44: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	31, // 45: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	19, // 46: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	20, // 47: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	30, // 48: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	22, // 49: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 50: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	20, // 51: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	30, // 52: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	30, // 53: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	30, // 54: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	30, // 55: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	30, // 56: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	30, // 57: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	23, // 58: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
-	13, // 59: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	31, // 60: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	12, // 61: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	30, // 15: umbra.v1.TaskSpec.retry_backoff:type_name -> google.protobuf.Duration
+	30, // 16: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
+	28, // 17: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	29, // 18: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	31, // 19: umbra.v1.Dispatch.start:type_name -> google.protobuf.Timestamp
+	31, // 20: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 21: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 22: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	31, // 23: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	31, // 24: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 25: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	31, // 26: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 27: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	31, // 28: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	14, // 29: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	15, // 30: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	16, // 31: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	17, // 32: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	13, // 33: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	31, // 34: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	31, // 35: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	31, // 36: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	21, // 37: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	31, // 38: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	19, // 39: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	30, // 40: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
+	2,  // 41: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	18, // 42: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 43: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	31, // 44: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	31, // 45: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	31, // 46: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	19, // 47: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	20, // 48: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	30, // 49: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	22, // 50: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 51: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	20, // 52: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	30, // 53: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	30, // 54: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	30, // 55: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	30, // 56: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	30, // 57: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	30, // 58: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	23, // 59: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
+	13, // 60: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	31, // 61: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	12, // 62: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }

@@ -1169,10 +1169,15 @@ func (x *CancelTasksResponse) GetStartedAt() *timestamppb.Timestamp {
 
 // TaskChanges replaces fields of a task's spec. An unset field keeps its value.
 type TaskChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Priority      Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
-	MaxDuration   *durationpb.Duration   `protobuf:"bytes,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Deadline    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Priority    Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	MaxDuration *durationpb.Duration   `protobuf:"bytes,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	// Only the requeue of a program takes the rest. Its min_power_watts and heat_watts keep their ratio to the power.
+	PowerWatts float64 `protobuf:"fixed64,520,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
+	// Neither size can fall.
+	MemoryBytes   int64 `protobuf:"varint,521,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StateBytes    int64 `protobuf:"varint,522,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1231,27 @@ func (x *TaskChanges) GetMaxDuration() *durationpb.Duration {
 		return x.MaxDuration
 	}
 	return nil
+}
+
+func (x *TaskChanges) GetPowerWatts() float64 {
+	if x != nil {
+		return x.PowerWatts
+	}
+	return 0
+}
+
+func (x *TaskChanges) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *TaskChanges) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
 }
 
 type UpdateTaskRequest struct {
@@ -2170,11 +2196,16 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x13CancelTasksResponse\x12'\n" +
 	"\x0fcancelled_count\x18\x01 \x01(\x04R\x0ecancelledCount\x129\n" +
 	"\n" +
-	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\xb3\x01\n" +
+	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\x9b\x02\n" +
 	"\vTaskChanges\x126\n" +
 	"\bdeadline\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12.\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12<\n" +
-	"\fmax_duration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vmaxDuration\"{\n" +
+	"\fmax_duration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vmaxDuration\x12 \n" +
+	"\vpower_watts\x18\x88\x04 \x01(\x01R\n" +
+	"powerWatts\x12\"\n" +
+	"\fmemory_bytes\x18\x89\x04 \x01(\x03R\vmemoryBytes\x12 \n" +
+	"\vstate_bytes\x18\x8a\x04 \x01(\x03R\n" +
+	"stateBytes\"{\n" +
 	"\x11UpdateTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +

@@ -25,6 +25,27 @@ class ExecutorTest(unittest.TestCase):
         self.client = self.enterContext(umbra.Client.from_config())
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
+    def test_failed_job_keeps_files_and_is_requeued_with_more_state(self) -> None:
+        spec = umbra.TaskSpec(
+            power_watts=50,
+            duration=timedelta(minutes=1),
+            deadline=timedelta(hours=1),
+            command=["sh", "-c", "echo begun >job.log; head -c 2M /dev/zero >data"],
+            state_bytes=10**6,
+            max_attempts=3,
+            retry_exit_codes=[75],
+            retry_backoff=timedelta(seconds=1),
+            failure_paths=["*.log"],
+        )
+        self.client.submit("cramped", spec)
+        self.assertEqual(self.client.wait("cramped").message["failedAttempts"], 1)
+        paths = self.client.download_failure_files("cramped", self.directory)
+        self.assertEqual([path.read_text() for path in paths], ["begun\n"])
+
+        self.client.requeue("cramped", state_bytes=10**7)
+
+        self.assertEqual(self.client.wait("cramped").state, umbra.TaskState.SUCCEEDED)
+
     @unittest.skipUnless(Path("/usr/bin/python3").exists(), "jobs have no Python")
     def test_function_of_main_module_runs_as_tasks(self) -> None:
         (script := self.directory / "squares.py").write_text(PROGRAM)

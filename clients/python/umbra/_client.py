@@ -198,7 +198,7 @@ class Client:
         max_duration: timedelta | None = None,
     ) -> Task:
         """Change an unfinished task, and return it with its new decision. A timedelta deadline counts from now."""
-        return self._amend_task("UpdateTask", request_id, deadline, priority, max_duration)
+        return self._amend_task("UpdateTask", request_id, deadline, priority, max_duration, {})
 
     def requeue(
         self,
@@ -207,9 +207,13 @@ class Client:
         deadline: datetime | timedelta | None = None,
         priority: Priority | None = None,
         max_duration: timedelta | None = None,
+        power_watts: float | None = None,
+        memory_bytes: int | None = None,
+        state_bytes: int | None = None,
     ) -> Task:
-        """Continue a failed or rejected task from its last checkpoint, with the changes of update."""
-        return self._amend_task("RequeueTask", request_id, deadline, priority, max_duration)
+        """Continue a failed or rejected task from its last checkpoint, with the changes of update or another size."""
+        size = {"powerWatts": power_watts, "memoryBytes": memory_bytes, "stateBytes": state_bytes}
+        return self._amend_task("RequeueTask", request_id, deadline, priority, max_duration, size)
 
     def _amend_task(
         self,
@@ -218,13 +222,14 @@ class Client:
         deadline: datetime | timedelta | None,
         priority: Priority | None,
         max_duration: timedelta | None,
+        size: Message,
     ) -> Task:
         changes = {
             "deadline": format_time("deadline", deadline, datetime.now(UTC)),
             "priority": priority,
             "maxDuration": format_duration(max_duration),
         }
-        request = self._get_key(request_id) | {"changes": changes}
+        request = self._get_key(request_id) | {"changes": changes | size}
         return Task.from_message(self._transport.call(f"TaskService/{method}", request)["task"])
 
     def list_decisions(self, request_id: str) -> list[Decision]:
@@ -485,6 +490,11 @@ class Client:
         key = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
         sizes = self._list_entries(key, {"includeEmptyDirectories": True})
         return download_files(self._transport, key, sizes, Path(directory))
+
+    def download_failure_files(self, request_id: str, directory: StrPath) -> list[Path]:
+        """Like download_outputs, for the files that a failed task has kept by its failure_paths."""
+        key = self._get_key(request_id) | {"failureFiles": True}
+        return download_files(self._transport, key, self._list_entries(key, {}), Path(directory))
 
     def download_all_outputs(
         self, directory: StrPath, *, group: str = "", labels: Mapping[str, str] | None = None

@@ -110,6 +110,14 @@ class TaskSpec:
     earliest_start: datetime | timedelta | None = None
     max_duration: timedelta | None = None
     max_attempts: int | None = None
+    retry_backoff: timedelta | None = None
+    """The delay before the second attempt. It doubles with each further one."""
+    retry_exit_codes: Sequence[int] = ()
+    """If set, a failure with any other exit code is final."""
+    max_memory_bytes: int | None = None
+    """After the job has run out of memory, its next attempt gets twice its memory_bytes, up to this."""
+    failure_paths: Sequence[str] = ()
+    """Paths or patterns in the state directory whose files are kept if the task fails."""
     forbid_suspension: bool = False
     platforms: Sequence[str] = ()
     cells: Sequence[str] = ()
@@ -130,8 +138,9 @@ class TaskSpec:
     _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
-        for name in ("command", "platforms", "cells", "output_paths", "depends_on", "input_tasks"):
+        for name in ("command", "platforms", "cells", "output_paths", "failure_paths", "depends_on", "input_tasks"):
             object.__setattr__(self, name, list_strings(name, getattr(self, name)))
+        object.__setattr__(self, "retry_exit_codes", list(self.retry_exit_codes))
         for name in ("env", "secrets", "labels", "inputs", "requirements", "resources"):
             object.__setattr__(self, name, dict(getattr(self, name)))
         if self.synthetic == bool(self.command):
@@ -164,6 +173,10 @@ class TaskSpec:
             "stateBytes": self.state_bytes,
             "memoryBytes": self.memory_bytes,
             "maxAttempts": self.max_attempts,
+            "retryBackoff": format_duration(self.retry_backoff),
+            "retryExitCodes": list(self.retry_exit_codes),
+            "maxMemoryBytes": self.max_memory_bytes,
+            "failurePaths": list(self.failure_paths),
             "forbidSuspension": self.forbid_suspension,
             "platforms": list_strings("platforms", self.platforms),
             "cells": list_strings("cells", self.cells),

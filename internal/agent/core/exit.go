@@ -94,6 +94,7 @@ func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
 	}
 	c.NotifyEnd(now, taskID, epoch)
 	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted, IsPlanned: ended.IsPlanned, EngineFault: ended.EngineFault}
+	exit.IsOutOfMemory = ended.IsOutOfMemory
 	switch j.phase {
 	case phaseStarting:
 		j.exit = exit

@@ -38,7 +38,7 @@ func (j *job) describeExitedProgram() *ExitedProgram {
 	original := j.origin.Spec
 	spec := &ledgerpb.Spec{
 		Exec: &umbrav1.ExecJob{}, CheckpointMode: original.CheckpointMode, StateBytes: original.StateBytes, MemoryBytes: original.MemoryBytes,
-		Inputs: original.Inputs, OutputPaths: original.OutputPaths,
+		Inputs: original.Inputs, OutputPaths: original.OutputPaths, FailurePaths: original.FailurePaths,
 	}
 	return &ExitedProgram{
 		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, FailedAttempts: j.origin.FailedAttempts, Spec: spec},

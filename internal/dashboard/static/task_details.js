@@ -34,6 +34,13 @@ function describeRisk({ lossWithCell, lossWithPlatform }) {
   return lossWithPlatform && `${formatSeconds(lossWithCell)} with its cell, ${formatSeconds(lossWithPlatform)} with its platform`;
 }
 
+function describeRetries({ maxAttempts, retryBackoff, retryExitCodes, memoryBytes, maxMemoryBytes }) {
+  return maxAttempts > 1 && [
+    formatQuantity(maxAttempts, "attempt"), retryBackoff && `a backoff from ${formatSeconds(retryBackoff)}`, retryExitCodes && `after the exit codes ${retryExitCodes.join(" ")}`,
+    maxMemoryBytes && `${formatBytes(memoryBytes)} of memory and up to ${formatBytes(maxMemoryBytes)}`,
+  ].filter(Boolean).join(", ");
+}
+
 function describeVerdict({ verdict }) {
   return verdict && `${verdict.approved ? "Approved" : "Denied"} by ${verdict.approver}, ${formatDistance(verdict.decidedAt)}`;
 }
@@ -109,6 +116,8 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
       Command: formatCommand(spec.exec?.command),
       Labels: formatPairs(spec.labels),
+      Retries: describeRetries(spec),
+      "Kept on failure": spec.failurePaths?.join(", "),
       Requires: formatPairs(spec.requirements),
       Devices: formatPairs(spec.resources),
       Deadline: formatTime(spec.deadline),

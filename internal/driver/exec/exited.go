@@ -33,11 +33,14 @@ func (*Driver) Reopen(job driver.Job) (driver.Instance, error) {
 
 // StageDeclaredOutputs implements [driver.Cooperating].
 func (i exitedInstance) StageDeclaredOutputs(ctx context.Context) ([]*umbrav1.Output, error) {
-	workingDirectory := i.job.StateDirectory
+	return i.outputs.stageDeclared(ctx, i.getWorkingDirectory(), i.job.Task.Spec.OutputPaths)
+}
+
+func (i exitedInstance) getWorkingDirectory() string {
 	if ledger.HasProcessLayout(i.job.Task.Spec) {
-		workingDirectory = locateWorkingDirectory(workingDirectory)
+		return locateWorkingDirectory(i.job.StateDirectory)
 	}
-	return i.outputs.stageDeclared(ctx, workingDirectory, i.job.Task.Spec.OutputPaths)
+	return i.job.StateDirectory
 }
 
 func (i exitedInstance) Pause(context.Context, int64) ([]*umbrav1.Output, error) {

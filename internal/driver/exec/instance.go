@@ -89,6 +89,9 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 	if err != nil {
 		return nil, err
 	}
+	if err := os.RemoveAll(locateFailureDirectory(job)); err != nil {
+		return nil, err
+	}
 	i.points, err = loadConsistentPoints(job)
 	if err != nil {
 		return nil, err
@@ -177,7 +180,7 @@ func (i *instance) awaitExit() {
 	i.notifyEnd()
 	ended := i.sandbox.Wait()
 	i.releaseResources()
-	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
+	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure, IsOutOfMemory: ended.IsOutOfMemory}
 	engineFault := i.findEngineFault(ended)
 	_, wasSignalled := i.sandbox.GetCommandStatus()
 	switch forced := i.forcedExit.Load(); {

@@ -228,7 +228,7 @@ func (s *outputSet) takeStaged() []*umbrav1.Output {
 	return staged
 }
 
-// stageDeclared stages and returns the files at or below paths of the state directory, and creates their
+// stageDeclared stages and returns the files at or below the matches of paths in the state directory, and creates their
 // empty directories. A symlink counts as its target if that is inside the directory. It
 // skips what it cannot read, and returns the first such error.
 func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, paths []string) (outputs []*umbrav1.Output, _ error) {
@@ -260,7 +260,11 @@ func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, pa
 		return nil
 	}
 	for _, declared := range paths {
-		if err := walkLeaves(stateView{root}, path.Clean(declared), nil, visit); err != nil {
+		matches, err := expandPattern(stateView{root}, path.Clean(declared))
+		for index := 0; err == nil && index < len(matches); index++ {
+			err = walkLeaves(stateView{root}, matches[index], nil, visit)
+		}
+		if err != nil {
 			return outputs, err
 		}
 	}

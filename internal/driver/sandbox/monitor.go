@@ -110,7 +110,7 @@ func (j *job) findMemoryKill() *Exit {
 	if j.group == nil || !j.group.HasExceededMemory() {
 		return nil
 	}
-	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes)}
+	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
 }
 
 func (j *job) checkMemory() *Exit {
@@ -128,7 +128,11 @@ func (j *job) checkMemory() *Exit {
 	default:
 		usedBytes = j.memory.measureBytes()
 	}
-	return compareUsage("memory_bytes", usedBytes, j.setup.MemoryBytes)
+	exit := compareUsage("memory_bytes", usedBytes, j.setup.MemoryBytes)
+	if exit != nil {
+		exit.IsOutOfMemory = true
+	}
+	return exit
 }
 
 func (j *job) checkStorage() *Exit {

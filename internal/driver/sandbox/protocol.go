@@ -206,6 +206,8 @@ type Exit struct {
 	Code int
 	// Failure is nonempty if the command could not start, or broke a limit.
 	Failure string
+	// IsOutOfMemory is set if that limit was Spec.MemoryBytes.
+	IsOutOfMemory bool
 	// IsHostFault is set if the host, and not the job, caused the end. The job may succeed if it runs again.
 	IsHostFault bool
 	// IsEngineFault is set if the engine has failed, and IsLaunchFault too if that was before the job ran.

@@ -141,6 +141,7 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 // addProgram makes spec that of an exec job.
 func (w *fleetWorkload) addProgram(spec *ledgerpb.Spec) {
 	spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
+	addRetryPolicy(spec)
 	if spec.Duration%2 == 0 {
 		spec.StopSignal, spec.StopGracePeriod = "SIGTERM", 1_000
 	}

@@ -62,7 +62,7 @@ func (a *agent) runPrograms() {
 		neededPercent := [...]int64{50, 90, 130, 300}[task.Id%4]
 		switch isFailing := w.drawProgramEvent(2); {
 		case isFailing:
-			a.endProgram(job, driver.Exit{Code: 1})
+			a.endProgram(job, chooseFailure(task))
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			a.endProgram(job, driver.Exit{})
 		case !job.isSignalled && w.drawProgramEvent(3):

@@ -262,6 +262,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		c.Failf("P1: %v follows %v", taskSummary{task}, old)
 	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
 		l.checkDecision(old, task)
+		l.checkRetry(old, task)
 		l.checkCancellation(task)
 		l.checkApproval(old, task)
 		l.checkPipeline(old, task)

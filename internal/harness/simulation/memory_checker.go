@@ -26,8 +26,10 @@ type explanation interface {
 	GetResource() umbrav1.Resource
 }
 
+// yieldsMemory also holds for devices, which a job likewise keeps until its processes end.
 func yieldsMemory(decision explanation) bool {
-	return decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && decision.GetResource() == umbrav1.Resource_RESOURCE_MEMORY
+	resource := decision.GetResource()
+	return decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && (resource == umbrav1.Resource_RESOURCE_MEMORY || resource == umbrav1.Resource_RESOURCE_DEVICES)
 }
 
 // isMemoryEviction reports whether task ends the instance of old for the memory of another.

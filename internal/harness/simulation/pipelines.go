@@ -70,6 +70,7 @@ func (w *fleetWorkload) amendTask(r *request) {
 		command := &ledgerpb.Command{TaskCall: &ledgerpb.TaskCall{Tenant: r.key.Tenant, Id: 1 + w.Random.Uint64N(1<<62)}, Kind: &ledgerpb.Command_Update{Update: amend}}
 		if !isLive(owner.findTask(r.key.RequestId)) {
 			command.Kind = &ledgerpb.Command_Requeue{Requeue: amend}
+			amend.Size = chooseResizing(r.spec)
 			owner.allowedRequeues[r.key.RequestId]++
 		}
 		w.callAboutTask(r, owner, command, func(result *ledgerpb.Result) { w.scheduleDelayedAttempt(owner, command, result) })

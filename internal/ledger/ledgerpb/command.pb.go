@@ -926,8 +926,10 @@ type AmendCommand struct {
 	Changes *Amendment `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	// As in SubmitCommand.
 	SubmissionDeadline int64 `protobuf:"varint,3,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only for a requeue, or nil. It has no min_power or heat, and a field of 0 keeps its value.
+	Size          *JobSize `protobuf:"bytes,520,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AmendCommand) Reset() {
@@ -979,6 +981,13 @@ func (x *AmendCommand) GetSubmissionDeadline() int64 {
 		return x.SubmissionDeadline
 	}
 	return 0
+}
+
+func (x *AmendCommand) GetSize() *JobSize {
+	if x != nil {
+		return x.Size
+	}
+	return nil
 }
 
 type ApproveCommand struct {
@@ -1882,11 +1891,12 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\f_group_owner\"m\n" +
 	"\x12CancelTasksCommand\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12>\n" +
-	"\fcancellation\x18\x02 \x01(\v2\x1a.umbra.ledger.CancellationR\fcancellation\"\x9b\x01\n" +
+	"\fcancellation\x18\x02 \x01(\v2\x1a.umbra.ledger.CancellationR\fcancellation\"\xc7\x01\n" +
 	"\fAmendCommand\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x121\n" +
 	"\achanges\x18\x02 \x01(\v2\x17.umbra.ledger.AmendmentR\achanges\x12/\n" +
-	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"q\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\x12*\n" +
+	"\x04size\x18\x88\x04 \x01(\v2\x15.umbra.ledger.JobSizeR\x04size\"q\n" +
 	"\x0eApproveCommand\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x12\x1a\n" +
 	"\bapproved\x18\x02 \x01(\bR\bapproved\x12\x1a\n" +
@@ -2009,14 +2019,15 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*Ownership)(nil),            // 28: umbra.ledger.Ownership
 	(*Cancellation)(nil),         // 29: umbra.ledger.Cancellation
 	(*Amendment)(nil),            // 30: umbra.ledger.Amendment
-	(*Telemetry)(nil),            // 31: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 32: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 33: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 34: umbra.ledger.Setting
-	(*Content)(nil),              // 35: umbra.ledger.Content
-	(*Receipt)(nil),              // 36: umbra.ledger.Receipt
-	(*Task)(nil),                 // 37: umbra.ledger.Task
-	(*Object)(nil),               // 38: umbra.ledger.Object
+	(*JobSize)(nil),              // 31: umbra.ledger.JobSize
+	(*Telemetry)(nil),            // 32: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 33: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 34: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 35: umbra.ledger.Setting
+	(*Content)(nil),              // 36: umbra.ledger.Content
+	(*Receipt)(nil),              // 37: umbra.ledger.Receipt
+	(*Task)(nil),                 // 38: umbra.ledger.Task
+	(*Object)(nil),               // 39: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
@@ -2048,25 +2059,26 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	29, // 26: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
 	3,  // 27: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
 	30, // 28: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
-	3,  // 29: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	9,  // 30: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	31, // 31: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	32, // 32: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	33, // 33: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	34, // 34: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	16, // 35: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	17, // 36: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	15, // 37: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	35, // 38: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	36, // 39: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 40: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	37, // 41: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	38, // 42: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	31, // 29: umbra.ledger.AmendCommand.size:type_name -> umbra.ledger.JobSize
+	3,  // 30: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 31: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	32, // 32: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	33, // 33: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	34, // 34: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	35, // 35: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 36: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 37: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 38: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	36, // 39: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	37, // 40: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 41: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	38, // 42: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	39, // 43: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }

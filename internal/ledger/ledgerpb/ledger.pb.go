@@ -483,8 +483,11 @@ type Spec struct {
 	Resources *DeviceRequest `protobuf:"bytes,521,opt,name=resources,proto3" json:"resources,omitempty"`
 	// The architecture of the job's image, resolved at submission. Empty without an image.
 	ImageArchitecture string `protobuf:"bytes,522,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Nil if every failed attempt is repeated at once, with the same memory.
+	Retry         *RetryPolicy `protobuf:"bytes,523,opt,name=retry,proto3" json:"retry,omitempty"`
+	FailurePaths  []string     `protobuf:"bytes,524,rep,name=failure_paths,json=failurePaths,proto3" json:"failure_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -776,6 +779,159 @@ func (x *Spec) GetImageArchitecture() string {
 	return ""
 }
 
+func (x *Spec) GetRetry() *RetryPolicy {
+	if x != nil {
+		return x.Retry
+	}
+	return nil
+}
+
+func (x *Spec) GetFailurePaths() []string {
+	if x != nil {
+		return x.FailurePaths
+	}
+	return nil
+}
+
+// RetryPolicy has the fields of umbra.v1.TaskSpec that decide about the attempt after a failed one.
+type RetryPolicy struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Backoff int64                  `protobuf:"varint,1,opt,name=backoff,proto3" json:"backoff,omitempty"`
+	// In ascending order.
+	ExitCodes      []int32 `protobuf:"varint,2,rep,packed,name=exit_codes,json=exitCodes,proto3" json:"exit_codes,omitempty"`
+	MaxMemoryBytes int64   `protobuf:"varint,3,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetryPolicy) Reset() {
+	*x = RetryPolicy{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryPolicy) ProtoMessage() {}
+
+func (x *RetryPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryPolicy.ProtoReflect.Descriptor instead.
+func (*RetryPolicy) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetryPolicy) GetBackoff() int64 {
+	if x != nil {
+		return x.Backoff
+	}
+	return 0
+}
+
+func (x *RetryPolicy) GetExitCodes() []int32 {
+	if x != nil {
+		return x.ExitCodes
+	}
+	return nil
+}
+
+func (x *RetryPolicy) GetMaxMemoryBytes() int64 {
+	if x != nil {
+		return x.MaxMemoryBytes
+	}
+	return 0
+}
+
+// JobSize has the fields of a spec that may change while its task has no cell.
+type JobSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Power         int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
+	MinPower      int64                  `protobuf:"varint,2,opt,name=min_power,json=minPower,proto3" json:"min_power,omitempty"`
+	Heat          int64                  `protobuf:"varint,3,opt,name=heat,proto3" json:"heat,omitempty"`
+	MemoryBytes   int64                  `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StateBytes    int64                  `protobuf:"varint,5,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobSize) Reset() {
+	*x = JobSize{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobSize) ProtoMessage() {}
+
+func (x *JobSize) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobSize.ProtoReflect.Descriptor instead.
+func (*JobSize) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JobSize) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *JobSize) GetMinPower() int64 {
+	if x != nil {
+		return x.MinPower
+	}
+	return 0
+}
+
+func (x *JobSize) GetHeat() int64 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
+func (x *JobSize) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *JobSize) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
 // Pipeline relates a task to the others of its group.
 type Pipeline struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +945,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +957,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +970,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pipeline) GetGroup() string {
@@ -840,18 +996,20 @@ func (x *Pipeline) GetBlockerIds() []uint64 {
 
 // Amendment has the fields of a spec that a tenant may change.
 type Amendment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deadline      int64                  `protobuf:"varint,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Priority      v1.Priority            `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
-	MaxDuration   int64                  `protobuf:"varint,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
-	MayOverrun    bool                   `protobuf:"varint,4,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Deadline    int64                  `protobuf:"varint,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Priority    v1.Priority            `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	MaxDuration int64                  `protobuf:"varint,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	MayOverrun  bool                   `protobuf:"varint,4,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
+	// Nil keeps the size, as for a synthetic job.
+	Size          *JobSize `protobuf:"bytes,520,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1021,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1034,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Amendment) GetDeadline() int64 {
@@ -907,6 +1065,13 @@ func (x *Amendment) GetMayOverrun() bool {
 	return false
 }
 
+func (x *Amendment) GetSize() *JobSize {
+	if x != nil {
+		return x.Size
+	}
+	return nil
+}
+
 // SpecUpdate has the fields in which an amended spec differs from its predecessor.
 type SpecUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -922,7 +1087,7 @@ type SpecUpdate struct {
 
 func (x *SpecUpdate) Reset() {
 	*x = SpecUpdate{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1099,7 @@ func (x *SpecUpdate) String() string {
 func (*SpecUpdate) ProtoMessage() {}
 
 func (x *SpecUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1112,7 @@ func (x *SpecUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpecUpdate.ProtoReflect.Descriptor instead.
 func (*SpecUpdate) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpecUpdate) GetTaskIndex() uint32 {
@@ -1000,7 +1165,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1177,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1190,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cancellation) GetTenant() string {
@@ -1103,7 +1268,7 @@ type Ciphertext struct {
 
 func (x *Ciphertext) Reset() {
 	*x = Ciphertext{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1280,7 @@ func (x *Ciphertext) String() string {
 func (*Ciphertext) ProtoMessage() {}
 
 func (x *Ciphertext) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1293,7 @@ func (x *Ciphertext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
 func (*Ciphertext) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ciphertext) GetKeyIndex() uint32 {
@@ -1166,7 +1331,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1343,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1356,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Input) GetArtifact() string {
@@ -1263,7 +1428,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1440,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1453,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Usage) GetCpuTime() int64 {
@@ -1325,7 +1490,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1502,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1515,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ownership) GetClaimedAt() int64 {
@@ -1379,7 +1544,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1556,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1569,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1520,7 +1685,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1697,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1710,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1952,7 +2117,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2129,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2142,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -2043,7 +2208,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2220,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2233,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -2107,7 +2272,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2284,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2297,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -2174,7 +2339,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2351,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2364,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -2256,7 +2421,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2433,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2446,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -2359,7 +2524,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2536,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2549,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -2532,7 +2697,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2709,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2722,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -2601,7 +2766,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2778,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2791,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2707,7 +2872,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2884,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2897,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -2851,7 +3016,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3028,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3041,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -3010,7 +3175,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3187,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3200,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Object) GetId() uint64 {
@@ -3178,7 +3343,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3355,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3368,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -3259,7 +3424,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3436,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3449,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replica) GetCell() string {
@@ -3404,7 +3569,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3581,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3594,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Cell) GetName() string {
@@ -3571,7 +3736,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3748,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3761,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -3631,7 +3796,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3808,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3821,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -3684,7 +3849,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3861,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3874,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -3758,7 +3923,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3935,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3948,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Agent) GetAddress() string {
@@ -3929,7 +4094,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4106,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4119,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -4136,7 +4301,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4148,7 +4313,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4326,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -4195,7 +4360,7 @@ type PublisherCeiling struct {
 
 func (x *PublisherCeiling) Reset() {
 	*x = PublisherCeiling{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4372,7 @@ func (x *PublisherCeiling) String() string {
 func (*PublisherCeiling) ProtoMessage() {}
 
 func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4385,7 @@ func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherCeiling.ProtoReflect.Descriptor instead.
 func (*PublisherCeiling) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PublisherCeiling) GetPublisherIncarnation() uint64 {
@@ -4291,7 +4456,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4468,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4481,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4373,7 +4538,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4550,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4563,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4514,7 +4679,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4691,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4704,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4584,7 +4749,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4761,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4774,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Setting) GetKey() string {
@@ -4647,7 +4812,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4824,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +4837,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -4723,7 +4888,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
-	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xcf\f\n" +
+	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xa7\r\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -4766,22 +4931,37 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16covered_unpacked_bytes\x18\x97\x01 \x01(\x03R\x14coveredUnpackedBytes\x128\n" +
 	"\frequirements\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\frequirements\x12:\n" +
 	"\tresources\x18\x89\x04 \x01(\v2\x1b.umbra.ledger.DeviceRequestR\tresources\x12.\n" +
-	"\x12image_architecture\x18\x8a\x04 \x01(\tR\x11imageArchitecture\x1a9\n" +
+	"\x12image_architecture\x18\x8a\x04 \x01(\tR\x11imageArchitecture\x120\n" +
+	"\x05retry\x18\x8b\x04 \x01(\v2\x19.umbra.ledger.RetryPolicyR\x05retry\x12$\n" +
+	"\rfailure_paths\x18\x8c\x04 \x03(\tR\ffailurePaths\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\vRetryPolicy\x12\x18\n" +
+	"\abackoff\x18\x01 \x01(\x03R\abackoff\x12\x1d\n" +
+	"\n" +
+	"exit_codes\x18\x02 \x03(\x05R\texitCodes\x12(\n" +
+	"\x10max_memory_bytes\x18\x03 \x01(\x03R\x0emaxMemoryBytes\"\x94\x01\n" +
+	"\aJobSize\x12\x14\n" +
+	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
+	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\x12!\n" +
+	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x1f\n" +
+	"\vstate_bytes\x18\x05 \x01(\x03R\n" +
+	"stateBytes\"`\n" +
 	"\bPipeline\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\n" +
 	"depends_on\x18\x02 \x03(\tR\tdependsOn\x12\x1f\n" +
 	"\vblocker_ids\x18\x03 \x03(\x04R\n" +
-	"blockerIds\"\x9b\x01\n" +
+	"blockerIds\"\xc7\x01\n" +
 	"\tAmendment\x12\x1a\n" +
 	"\bdeadline\x18\x01 \x01(\x03R\bdeadline\x12.\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12!\n" +
 	"\fmax_duration\x18\x03 \x01(\x03R\vmaxDuration\x12\x1f\n" +
 	"\vmay_overrun\x18\x04 \x01(\bR\n" +
-	"mayOverrun\"\xb3\x01\n" +
+	"mayOverrun\x12*\n" +
+	"\x04size\x18\x88\x04 \x01(\v2\x15.umbra.ledger.JobSizeR\x04size\"\xb3\x01\n" +
 	"\n" +
 	"SpecUpdate\x12\x1d\n" +
 	"\n" +
@@ -5221,7 +5401,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -5229,155 +5409,159 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Liveness)(0),             // 3: umbra.ledger.Liveness
 	(*Transaction)(nil),       // 4: umbra.ledger.Transaction
 	(*Spec)(nil),              // 5: umbra.ledger.Spec
-	(*Pipeline)(nil),          // 6: umbra.ledger.Pipeline
-	(*Amendment)(nil),         // 7: umbra.ledger.Amendment
-	(*SpecUpdate)(nil),        // 8: umbra.ledger.SpecUpdate
-	(*Cancellation)(nil),      // 9: umbra.ledger.Cancellation
-	(*Ciphertext)(nil),        // 10: umbra.ledger.Ciphertext
-	(*Input)(nil),             // 11: umbra.ledger.Input
-	(*Usage)(nil),             // 12: umbra.ledger.Usage
-	(*Ownership)(nil),         // 13: umbra.ledger.Ownership
-	(*Verdict)(nil),           // 14: umbra.ledger.Verdict
-	(*Task)(nil),              // 15: umbra.ledger.Task
-	(*Recovery)(nil),          // 16: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 17: umbra.ledger.EngineFault
-	(*Image)(nil),             // 18: umbra.ledger.Image
-	(*Engine)(nil),            // 19: umbra.ledger.Engine
-	(*Restart)(nil),           // 20: umbra.ledger.Restart
-	(*Decision)(nil),          // 21: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 22: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 23: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 24: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 25: umbra.ledger.Move
-	(*Object)(nil),            // 26: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 27: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 28: umbra.ledger.Replica
-	(*Cell)(nil),              // 29: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 30: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 31: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 32: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 33: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 34: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 35: umbra.ledger.FormerPublisher
-	(*PublisherCeiling)(nil),  // 36: umbra.ledger.PublisherCeiling
-	(*LimitStep)(nil),         // 37: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 38: umbra.ledger.Policy
-	(*Expiry)(nil),            // 39: umbra.ledger.Expiry
-	(*Setting)(nil),           // 40: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 41: umbra.ledger.AuditRecord
-	nil,                       // 42: umbra.ledger.Spec.LabelsEntry
-	(*Quota)(nil),             // 43: umbra.ledger.Quota
-	(v1.Priority)(0),          // 44: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 45: umbra.v1.ExecJob
-	(*SyntheticUsage)(nil),    // 46: umbra.ledger.SyntheticUsage
-	(v1.CheckpointMode)(0),    // 47: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 48: umbra.v1.ArrayElement
-	(*Label)(nil),             // 49: umbra.ledger.Label
-	(*DeviceRequest)(nil),     // 50: umbra.ledger.DeviceRequest
-	(*Segment)(nil),           // 51: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 52: umbra.ledger.FencedInstance
-	(*Dispatch)(nil),          // 53: umbra.ledger.Dispatch
-	(*Prediction)(nil),        // 54: umbra.ledger.Prediction
-	(Phase)(0),                // 55: umbra.ledger.Phase
-	(*Eviction)(nil),          // 56: umbra.ledger.Eviction
-	(Rank)(0),                 // 57: umbra.ledger.Rank
-	(*Lease)(nil),             // 58: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 59: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 60: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 61: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 62: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 63: umbra.v1.Output
-	(*Devices)(nil),           // 64: umbra.ledger.Devices
+	(*RetryPolicy)(nil),       // 6: umbra.ledger.RetryPolicy
+	(*JobSize)(nil),           // 7: umbra.ledger.JobSize
+	(*Pipeline)(nil),          // 8: umbra.ledger.Pipeline
+	(*Amendment)(nil),         // 9: umbra.ledger.Amendment
+	(*SpecUpdate)(nil),        // 10: umbra.ledger.SpecUpdate
+	(*Cancellation)(nil),      // 11: umbra.ledger.Cancellation
+	(*Ciphertext)(nil),        // 12: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 13: umbra.ledger.Input
+	(*Usage)(nil),             // 14: umbra.ledger.Usage
+	(*Ownership)(nil),         // 15: umbra.ledger.Ownership
+	(*Verdict)(nil),           // 16: umbra.ledger.Verdict
+	(*Task)(nil),              // 17: umbra.ledger.Task
+	(*Recovery)(nil),          // 18: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 19: umbra.ledger.EngineFault
+	(*Image)(nil),             // 20: umbra.ledger.Image
+	(*Engine)(nil),            // 21: umbra.ledger.Engine
+	(*Restart)(nil),           // 22: umbra.ledger.Restart
+	(*Decision)(nil),          // 23: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 24: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 25: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 26: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 27: umbra.ledger.Move
+	(*Object)(nil),            // 28: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 29: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 30: umbra.ledger.Replica
+	(*Cell)(nil),              // 31: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 32: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 33: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 34: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 35: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 36: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 37: umbra.ledger.FormerPublisher
+	(*PublisherCeiling)(nil),  // 38: umbra.ledger.PublisherCeiling
+	(*LimitStep)(nil),         // 39: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 40: umbra.ledger.Policy
+	(*Expiry)(nil),            // 41: umbra.ledger.Expiry
+	(*Setting)(nil),           // 42: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 43: umbra.ledger.AuditRecord
+	nil,                       // 44: umbra.ledger.Spec.LabelsEntry
+	(*Quota)(nil),             // 45: umbra.ledger.Quota
+	(v1.Priority)(0),          // 46: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 47: umbra.v1.ExecJob
+	(*SyntheticUsage)(nil),    // 48: umbra.ledger.SyntheticUsage
+	(v1.CheckpointMode)(0),    // 49: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 50: umbra.v1.ArrayElement
+	(*Label)(nil),             // 51: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 52: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 53: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 54: umbra.ledger.FencedInstance
+	(*Dispatch)(nil),          // 55: umbra.ledger.Dispatch
+	(*Prediction)(nil),        // 56: umbra.ledger.Prediction
+	(Phase)(0),                // 57: umbra.ledger.Phase
+	(*Eviction)(nil),          // 58: umbra.ledger.Eviction
+	(Rank)(0),                 // 59: umbra.ledger.Rank
+	(*Lease)(nil),             // 60: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 61: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 62: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 63: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 64: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 65: umbra.v1.Output
+	(*Devices)(nil),           // 66: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	15, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	29, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	26, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	43, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	40, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	38, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	41, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	15, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	21, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
-	8,  // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	44, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	42, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	11, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	45, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	46, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
-	47, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	10, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	6,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	48, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	7,  // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	49, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
-	50, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
-	44, // 22: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	7,  // 23: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
-	7,  // 24: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
-	0,  // 25: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 26: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 27: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	21, // 28: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	51, // 29: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	24, // 30: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	25, // 31: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	20, // 32: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	17, // 33: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	16, // 34: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	52, // 35: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	53, // 36: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
-	12, // 37: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	54, // 38: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
-	14, // 39: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	13, // 40: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	21, // 41: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	55, // 42: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	56, // 43: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	57, // 44: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	58, // 45: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	24, // 46: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	23, // 47: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	59, // 48: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	60, // 49: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	61, // 50: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	22, // 51: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	14, // 52: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	62, // 53: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	18, // 54: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	23, // 55: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	63, // 56: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	51, // 57: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	60, // 58: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	23, // 59: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	28, // 60: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	27, // 61: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	23, // 62: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	23, // 63: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	23, // 64: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	33, // 65: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 66: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	34, // 67: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	37, // 68: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 69: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	30, // 70: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	31, // 71: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	32, // 72: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	33, // 73: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	19, // 74: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	49, // 75: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	64, // 76: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	35, // 77: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	36, // 78: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	37, // 79: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	37, // 80: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	36, // 81: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 82: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	17, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	31, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	28, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	45, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	42, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	40, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	43, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	17, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	23, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	10, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
+	46, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	44, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	13, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	47, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	48, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
+	49, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	12, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	8,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	50, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	9,  // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	51, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	52, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	6,  // 22: umbra.ledger.Spec.retry:type_name -> umbra.ledger.RetryPolicy
+	46, // 23: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	7,  // 24: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
+	9,  // 25: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	9,  // 26: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	0,  // 27: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 28: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 29: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	23, // 30: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	53, // 31: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	26, // 32: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // 33: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	22, // 34: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	19, // 35: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	18, // 36: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	54, // 37: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	55, // 38: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	14, // 39: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	56, // 40: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
+	16, // 41: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	15, // 42: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	23, // 43: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	57, // 44: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	58, // 45: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	59, // 46: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	60, // 47: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	26, // 48: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	25, // 49: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	61, // 50: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	62, // 51: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	63, // 52: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	24, // 53: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	16, // 54: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	64, // 55: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	20, // 56: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	25, // 57: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	65, // 58: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	53, // 59: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	62, // 60: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	25, // 61: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	30, // 62: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	29, // 63: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	25, // 64: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	25, // 65: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	25, // 66: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	35, // 67: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 68: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	36, // 69: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	39, // 70: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 71: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	32, // 72: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	33, // 73: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	34, // 74: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	35, // 75: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	21, // 76: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	51, // 77: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	66, // 78: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	37, // 79: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	38, // 80: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	39, // 81: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	39, // 82: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	38, // 83: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	45, // 84: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5391,15 +5575,15 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_usage_proto_init()
-	file_ledger_ledgerpb_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

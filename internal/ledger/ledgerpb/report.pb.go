@@ -1362,6 +1362,8 @@ type ExitReport struct {
 	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// With interrupted: the instance ended after its stop signal, or to end its device's draw, which is no fault of its cell either.
 	IsPlanned bool `protobuf:"varint,71,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
+	// With failure: the job was ended for exceeding Spec.memory_bytes.
+	IsOutOfMemory bool `protobuf:"varint,520,opt,name=is_out_of_memory,json=isOutOfMemory,proto3" json:"is_out_of_memory,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
@@ -1478,6 +1480,13 @@ func (x *ExitReport) GetEngineFault() *EngineFault {
 func (x *ExitReport) GetIsPlanned() bool {
 	if x != nil {
 		return x.IsPlanned
+	}
+	return false
+}
+
+func (x *ExitReport) GetIsOutOfMemory() bool {
+	if x != nil {
+		return x.IsOutOfMemory
 	}
 	return false
 }
@@ -2515,7 +2524,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x88\x05\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xb2\x05\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2529,7 +2538,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12<\n" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12\x1d\n" +
 	"\n" +
-	"is_planned\x18G \x01(\bR\tisPlanned\x12)\n" +
+	"is_planned\x18G \x01(\bR\tisPlanned\x12(\n" +
+	"\x10is_out_of_memory\x18\x88\x04 \x01(\bR\risOutOfMemory\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
 	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\x12*\n" +

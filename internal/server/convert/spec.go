@@ -60,6 +60,7 @@ func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
 	c.convertDriver(spec, converted)
 	c.convertResumption(spec, converted)
 	c.convertRequirements(spec, converted)
+	c.convertRetryPolicy(spec, converted)
 	return converted, c.err
 }
 
@@ -106,8 +107,8 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 		if synthetic.DirtyFraction != nil {
 			dirtyFraction = *synthetic.DirtyFraction
 		}
-		if len(spec.OutputPaths) > 0 || spec.Image != "" {
-			c.Fail("spec.image", "and spec.output_paths require spec.exec")
+		if len(spec.OutputPaths)+len(spec.FailurePaths) > 0 || spec.Image != "" {
+			c.Fail("spec.image", "and spec.output_paths and spec.failure_paths require spec.exec")
 		}
 		if len(spec.Inputs) > 0 && spec.StateBytes == 0 {
 			c.Fail("spec.inputs", "require spec.exec or a positive spec.state_bytes")
@@ -123,7 +124,8 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 			c.CheckIdentifier("spec.image", spec.Image)
 			converted.Inputs = append(converted.Inputs, &ledgerpb.Input{Artifact: spec.Image, Form: ledgerpb.InputForm_INPUT_FORM_IMAGE})
 		}
-		converted.OutputPaths = c.convertOutputPaths(spec.OutputPaths)
+		converted.OutputPaths = c.convertPaths("spec.output_paths", spec.OutputPaths)
+		converted.FailurePaths = c.convertPaths("spec.failure_paths", spec.FailurePaths)
 		if size := proto.Size(spec) - measureDependencies(spec); size > maxSpecBytes {
 			c.Fail("spec", "has %d bytes, and the limit is %d; upload large data as an input", size, maxSpecBytes)
 		}
@@ -154,11 +156,11 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 	return &umbrav1.ExecJob{Command: exec.Command, Env: exec.Env, Secrets: exec.Secrets}
 }
 
-func (c *Checker) convertOutputPaths(paths []string) []string {
-	c.CheckCount("spec.output_paths", len(paths), maxListEntries)
+func (c *Checker) convertPaths(field string, paths []string) []string {
+	c.CheckCount(field, len(paths), maxListEntries)
 	var cleaned []string
 	for _, outputPath := range paths {
-		cleaned = append(cleaned, c.cleanPath("spec.output_paths", outputPath))
+		cleaned = append(cleaned, c.cleanPath(field, outputPath))
 	}
 	return cleaned
 }
@@ -214,6 +216,10 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		Requirements:       ledger.ToLabelMap(spec.Requirements),
 		Resources:          toAPIResources(spec.Resources),
 		OutputPaths:        spec.OutputPaths,
+		FailurePaths:       spec.FailurePaths,
+		RetryBackoff:       toDuration(spec.Retry.GetBackoff()),
+		MaxMemoryBytes:     spec.Retry.GetMaxMemoryBytes(),
+		RetryExitCodes:     spec.Retry.GetExitCodes(),
 		MemoryBytes:        spec.MemoryBytes,
 		MaxAttempts:        int32(spec.MaxAttempts),
 		CheckpointMode:     getDeclaredMode(spec),

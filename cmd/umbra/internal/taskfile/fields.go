@@ -80,6 +80,13 @@ func Fields() []Field {
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.StopGracePeriod = duration })},
 		{"max-attempts", nil, Scalar, "`number` of non-zero exits after which the task fails (default: 1)",
 			newSetter(parseCount, func(t *Task, count int32) { t.Spec.MaxAttempts = count })},
+		{"retry-backoff", nil, Scalar, "`duration` before the second attempt; it doubles with each further one (default: none)",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.RetryBackoff = duration })},
+		{"retry-on", []string{"retry-exit-codes"}, List, "the only exit `codes` after which the job gets another attempt (default: all)", setRetryExitCodes},
+		{"max-memory", []string{"max-memory-bytes"}, Scalar, "`size` up to which the memory doubles for the next attempt, after the job has run out of it",
+			newSetter(units.ParseBytes, func(t *Task, byteCount int64) { t.Spec.MaxMemoryBytes = byteCount })},
+		{"keep-on-failure", []string{"failure-paths"}, List, "`path` or pattern in the state directory whose files are kept if the task fails",
+			func(t *Task, values []string) error { t.Spec.FailurePaths = values; return nil }},
 		{"forbid-suspension", nil, Boolean, "never suspend the job",
 			newSetter(parseBoolean, func(t *Task, isSet bool) { t.Spec.ForbidSuspension = isSet })},
 		{"platform", []string{"platforms"}, List, "run only on the platforms with these `names`",
@@ -102,7 +109,7 @@ func Fields() []Field {
 		{"image", nil, Scalar, "uploaded OCI image archive to run the job in, as `ARTIFACT` (default: the cell's system directories)",
 			func(t *Task, values []string) error { t.Spec.Image = values[0]; return nil }},
 		{"secret", []string{"secrets"}, List, "`NAME` of a variable of this shell to pass to the job, which nobody else can read", setSecrets},
-		{"output", []string{"outputs", "output-path", "output-paths"}, List, "`path` in the state directory that commits with the job's success",
+		{"output", []string{"outputs", "output-path", "output-paths"}, List, "`path` or pattern in the state directory that commits with the job's success",
 			func(t *Task, values []string) error { t.Spec.OutputPaths = values; return nil }},
 		{"env", nil, Map, "environment variable, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.exec.Env, values) }},
@@ -165,6 +172,22 @@ func setResources(task *Task, pairs []string) error {
 			return fmt.Errorf("%q does not have the form KIND=COUNT", pair)
 		}
 		task.Spec.Resources[kind] = count
+	}
+	return nil
+}
+
+func setRetryExitCodes(task *Task, values []string) error {
+	var texts []string
+	if err := setNames(&texts, values); err != nil {
+		return err
+	}
+	task.Spec.RetryExitCodes = nil
+	for _, text := range texts {
+		code, err := parseCount(text)
+		if err != nil {
+			return err
+		}
+		task.Spec.RetryExitCodes = append(task.Spec.RetryExitCodes, code)
 	}
 	return nil
 }

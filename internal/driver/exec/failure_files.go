@@ -1,0 +1,37 @@
+package exec
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
+)
+
+// maxFailureBytes bounds the failure files of a task together.
+const maxFailureBytes = 256 << 20
+
+func locateFailureDirectory(job driver.Job) string {
+	return filepath.Join(job.ResultDirectory, driver.FailureDirectoryName)
+}
+
+// KeepFailureFiles implements [driver.FailureKeeping].
+func (i *instance) KeepFailureFiles(ctx context.Context) {
+	keepFailureFiles(ctx, i.job, i.workingDirectory)
+}
+
+// KeepFailureFiles implements [driver.FailureKeeping].
+func (i exitedInstance) KeepFailureFiles(ctx context.Context) {
+	keepFailureFiles(ctx, i.job, i.getWorkingDirectory())
+}
+
+// keepFailureFiles ignores errors: a failed job may lack any of the paths, and its exit matters more than its files.
+func keepFailureFiles(ctx context.Context, job driver.Job, workingDirectory string) {
+	files := &outputSet{directory: locateFailureDirectory(job), spoolDirectory: job.ScratchDirectory, quotaBytes: maxFailureBytes}
+	if len(job.Task.Spec.FailurePaths) == 0 || os.RemoveAll(files.directory) != nil || os.Mkdir(files.directory, 0o700) != nil {
+		return
+	}
+	for _, pattern := range job.Task.Spec.FailurePaths { // A path that exceeds the limit leaves room for a smaller one.
+		_, _ = files.stageDeclared(ctx, workingDirectory, []string{pattern})
+	}
+}
