@@ -12,7 +12,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
 		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
 		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
-		newContactsCommand(), newOverloadCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
+		newContactsCommand(), newOverloadCommand(), newPipelinesCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
 }
 
 func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {

@@ -20,6 +20,27 @@ func IsBlocked(task *ledgerpb.Task) bool {
 	return len(task.GetSpec().GetPipeline().GetBlockerIds()) > 0
 }
 
+// HasDependencies reports whether spec depends on a task, or has one as an input.
+func HasDependencies(spec *ledgerpb.Spec) bool {
+	for range ListDependencies(spec) {
+		return true
+	}
+	return false
+}
+
+// ContinuesPipeline reports whether the task is not blocked, and another stage of its pipeline has begun.
+func ContinuesPipeline(task *ledgerpb.Task) bool {
+	if task.Spec.Pipeline == nil || IsBlocked(task) {
+		return false
+	}
+	return task.PipelineState == ledgerpb.PipelineState_PIPELINE_STATE_BEGUN || task.PipelineState == 0 && HasDependencies(task.Spec)
+}
+
+// IsAbandoned reports whether the task had consumers, and none of them will run.
+func IsAbandoned(task *ledgerpb.Task) bool {
+	return task.PipelineState == ledgerpb.PipelineState_PIPELINE_STATE_ABANDONED
+}
+
 // ListDependencies yields the request ID of each task that spec depends on or has as an input. It may yield one twice.
 func ListDependencies(spec *ledgerpb.Spec) iter.Seq[string] {
 	return func(yield func(string) bool) {

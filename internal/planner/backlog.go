@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -131,6 +132,10 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	p.backlog.waiters[task.Id] = w
 	p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))
 	switch {
+	case pipelines.IsAwaitingConsumers(task):
+		w.isRetryOptional = false
+		p.setRetry(w, pipelines.GetEarliestRelease(task))
+		return w
 	case lifecycle.IsHeld(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
 	case owner.quota.IsLimited():
 		p.setTier(w, task, p.findTier(task, owner), w.isSelected)
@@ -234,7 +239,7 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	if w.isRetryOptional {
 		retry = -estimates.RoundDown(-retry, delay/rankPrecisionDivisor)
 	}
-	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
+	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil(), pipelines.ComputeUrgentTime(task)} {
 		if changeTime > now {
 			retry = min(retry, changeTime)
 		}
@@ -450,6 +455,8 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		if p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
 			p.setTier(w, old, p.findTier(old, w.owner), true)
 		}
+	case pipelines.IsAwaitingConsumers(old):
+		p.endPipelineWait(now, w, old)
 	default:
 		p.retryPendingTask(now, w, old)
 	}

@@ -20,6 +20,9 @@ func (p *Planner) admitWithDependencies(now int64, task *ledgerpb.Task, owner *t
 		if refusal := p.dependencies.ResolveDependencies(now, task, p.finishedTasks); refusal != nil || ledger.IsFinished(task) {
 			return nil, refusal
 		}
+		if p.awaitPipeline(now, task) {
+			return nil, nil
+		}
 	}
 	return p.admitTask(now, task, owner), nil
 }

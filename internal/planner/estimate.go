@@ -96,16 +96,16 @@ func (f *fleet) removeFromPlans(w *waiter) {
 	}
 }
 
-// countArrival adds a new task, which competes in the given tier, to the inflows.
-func (f *fleet) countArrival(task *ledgerpb.Task, level tier) {
+// countArrival adds a task that is new or no longer blocked, and competes in the given tier, to the inflows.
+func (f *fleet) countArrival(now int64, task *ledgerpb.Task, level tier) {
 	power := estimates.ToWatts(task.Spec.Power)
 	request := fluid.Amount{Power: power, Work: power * min(task.Spec.Duration, maxPlanHorizon)}
 	if len(task.Spec.Platforms) == 0 || !task.Decision.WindowUnlikely {
-		f.all.plan.inflows[level].Add(task.SubmittedAt, request)
+		f.all.plan.inflows[level].Add(now, request)
 	}
 	for _, name := range task.Spec.Platforms {
 		if platform := f.platforms[name]; platform != nil {
-			platform.plan.inflows[level].Add(task.SubmittedAt, divideRequest(request, len(task.Spec.Platforms)))
+			platform.plan.inflows[level].Add(now, divideRequest(request, len(task.Spec.Platforms)))
 		}
 	}
 }

@@ -233,7 +233,7 @@ func (p *Planner) findDemotion(task *ledgerpb.Task, w *waiter) tier {
 		return tierOverQuota
 	}
 	if target := getTier(p.classifyTask(task, w.owner)); target.isDemoted() && !ledger.IsStarted(task) && (w.tier != tierUrgent || target != tierExcess) {
-		return target
+		return max(w.tier, min(target, p.findStageTier(task, w.owner)))
 	}
 	return w.tier
 }

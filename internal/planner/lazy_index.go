@@ -117,7 +117,7 @@ func (p *Planner) indexDueTasks(now int64, maxCount int) {
 		if task := p.state.Task(id); task != nil && needsWaiter(task) && p.backlog.waiters[id] == nil {
 			lazyTasks.count--
 			if level := p.addWaiter(task, p.getTenant(task.Tenant)).tier; task.Revision == 1 && level < tierOverQuota {
-				p.fleet.countArrival(task, level)
+				p.fleet.countArrival(task.SubmittedAt, task, level)
 			}
 		}
 	}

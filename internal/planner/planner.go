@@ -25,6 +25,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
@@ -45,6 +46,7 @@ type Planner struct {
 	liveness      *liveness.Monitor
 	migrations    *migration.Manager
 	dependencies  *dependency.Graph
+	pipelines     *pipelines.Manager
 	cancellations *cancellation.Manager
 	calls         *calls.Log
 	arrayLocks    *arraylock.Locks
@@ -92,6 +94,7 @@ func New(state *ledger.State) *Planner {
 	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)
 	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)
 	p.dependencies = dependency.NewGraph(state, p.committer, p)
+	p.pipelines = pipelines.NewManager(state, p.committer, p, p.dependencies)
 	p.cancellations = cancellation.NewManager(state, p.committer, p.makeCancelledTask)
 	p.calls = calls.NewLog(state, p.committer)
 	p.arrayLocks = arraylock.NewLocks(state, p.committer)
@@ -146,6 +149,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 	p.liveness.Observe(change)
 	p.migrations.Observe(change)
 	p.dependencies.Observe(change)
+	p.pipelines.Observe(change)
 	p.cancellations.Observe(change)
 	p.arrayLocks.Observe(change)
 }
@@ -189,7 +193,9 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 		level = p.addWaiter(task, owner).tier
 	}
 	if task.Revision == 1 && level < tierOverQuota {
-		p.fleet.countArrival(task, level)
+		p.fleet.countArrival(task.SubmittedAt, task, level)
+	} else if ledger.IsBlocked(old) && level < tierOverQuota {
+		p.fleet.countArrival(p.state.Time(), task, level)
 	}
 }
 
@@ -339,7 +345,7 @@ func (p *Planner) Tick(now int64) {
 	tickLimit := p.committer.GetCost() + p.getTickCost(now)
 	p.committer.SetCostLimit(p.committer.GetCost() + commit.TickCost)
 	p.serveDeadlineTimers(now)
-	for _, runPhase := range [...]func(int64){p.maintainDataPlane, p.cancellations.Tick, p.dependencies.Tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
+	for _, runPhase := range [...]func(int64){p.maintainDataPlane, p.cancellations.Tick, p.dependencies.Tick, p.pipelines.Tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
 		p.committer.SetCostLimit(max(tickLimit, p.committer.GetCost()+minPhaseCost))
 		runPhase(now)
 	}
@@ -378,7 +384,7 @@ func (p *Planner) NextWakeTime() int64 {
 		return 0
 	}
 	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(),
-		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime(), p.maintenance.getNextWakeTime(p.getTime()), p.getHistoryCheckTime())
+		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime(), p.pipelines.NextWakeTime(), p.maintenance.getNextWakeTime(p.getTime()), p.getHistoryCheckTime())
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.

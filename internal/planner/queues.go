@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -134,7 +134,7 @@ func computeRank(task *ledgerpb.Task) int64 {
 
 // computeUrgencyRank returns a key that puts the least slack first.
 func computeUrgencyRank(task *ledgerpb.Task) int64 {
-	rank := estimates.RoundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
+	rank := estimates.RoundDown(pipelines.ComputeRankTime(task), task.Spec.Duration/rankPrecisionDivisor)
 	if ledger.IsStarted(task) || preemption.IsDisplaced(task) {
 		return rank - displacedRankLead
 	}
@@ -310,11 +310,18 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 // findShareTier is findTier for a task that its quota allows. The tenant's other waiters
 // within its share count against that too, so that a flood cannot fill the plan of its priority.
 func (p *Planner) findShareTier(task *ledgerpb.Task, owner *tenant) tier {
+	return min(p.findUsageTier(task, owner), p.findStageTier(task, owner))
+}
+
+// findUsageTier is findShareTier without the precedence of a pipeline that has begun.
+func (p *Planner) findUsageTier(task *ledgerpb.Task, owner *tenant) tier {
 	if ledger.IsStarted(task) {
 		return tierUrgent
 	}
 	rank := p.classifyTask(task, owner)
 	switch {
+	case ledger.IsAbandoned(task) && rank != ledger.RankCritical:
+		return max(getTier(rank), tierBatch)
 	case ledger.IsBeyondShare(rank):
 	case preemption.IsDisplaced(task):
 		return tierUrgent
@@ -328,7 +335,7 @@ func (p *Planner) findShareTier(task *ledgerpb.Task, owner *tenant) tier {
 
 // findWaiterTier is findTier for a task that may have the waiter w, which then does not count against itself.
 func (p *Planner) findWaiterTier(task *ledgerpb.Task, owner *tenant, w *waiter) tier {
-	if w == nil || w.tier != tierStandard && w.tier != tierBatch {
+	if w == nil || w.tier != tierStandard && w.tier != tierBatch || p.findStageTier(task, owner) < w.tier {
 		return p.findTier(task, owner)
 	}
 	return p.findDemotion(task, w)

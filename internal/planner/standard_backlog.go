@@ -5,6 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -96,7 +97,7 @@ func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
 
 // isHeldFromTask reports whether the task is a batch task with neither work nor a window to lose, and the cell's free load is held for standard ones.
 func (f *fleet) isHeldFromTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
-	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !preemption.IsDisplaced(task) && f.isHeldForStandard(now, cell)
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !preemption.IsDisplaced(task) && now < pipelines.ComputeUrgentTime(task) && f.isHeldForStandard(now, cell)
 }
 
 // mayPostponeOn reports whether the task may make the cell's jobs yield.

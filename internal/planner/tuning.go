@@ -60,6 +60,8 @@ const (
 	// thousands of tenants that would be less than one job, so each unit of weight is worth at least a minimum share.
 	minSharePercent         = 1
 	minCriticalSharePercent = 5
+	// minStageSharePercent replaces minSharePercent for an urgent stage of a pipeline that has begun; see journal/pipeline-admission.md.
+	minStageSharePercent = 5
 	// A tenant's standard tasks yield to others' batch tasks only beyond a share with the minimum minDominantPercent.
 	minDominantPercent = 25
 	// maxCriticalPercent of the fleet can have the critical class, and maxCriticalCellPercent

@@ -240,11 +240,15 @@ const (
 	ReasonCode_REASON_CODE_CELL_UNREACHABLE         ReasonCode = 24
 	ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES ReasonCode = 80
 	ReasonCode_REASON_CODE_DEPENDENCY_FAILED        ReasonCode = 81
-	ReasonCode_REASON_CODE_TASK_UPDATED             ReasonCode = 82
-	ReasonCode_REASON_CODE_TASK_REQUEUED            ReasonCode = 83
-	ReasonCode_REASON_CODE_INSUFFICIENT_DEVICES     ReasonCode = 520
-	ReasonCode_REASON_CODE_REQUIREMENTS_UNMET       ReasonCode = 521
-	ReasonCode_REASON_CODE_POWER_BELOW_DEVICES      ReasonCode = 522
+	// The task's pipeline was rejected as a whole, before a significant part of it had started.
+	ReasonCode_REASON_CODE_PIPELINE_DOES_NOT_FIT ReasonCode = 440
+	// In overload, a task with a group waits briefly for the tasks that depend on it to be submitted.
+	ReasonCode_REASON_CODE_AWAITING_PIPELINE    ReasonCode = 441
+	ReasonCode_REASON_CODE_TASK_UPDATED         ReasonCode = 82
+	ReasonCode_REASON_CODE_TASK_REQUEUED        ReasonCode = 83
+	ReasonCode_REASON_CODE_INSUFFICIENT_DEVICES ReasonCode = 520
+	ReasonCode_REASON_CODE_REQUIREMENTS_UNMET   ReasonCode = 521
+	ReasonCode_REASON_CODE_POWER_BELOW_DEVICES  ReasonCode = 522
 )
 
 // Enum value maps for ReasonCode.
@@ -277,6 +281,8 @@ var (
 		24:  "REASON_CODE_CELL_UNREACHABLE",
 		80:  "REASON_CODE_WAITING_FOR_DEPENDENCIES",
 		81:  "REASON_CODE_DEPENDENCY_FAILED",
+		440: "REASON_CODE_PIPELINE_DOES_NOT_FIT",
+		441: "REASON_CODE_AWAITING_PIPELINE",
 		82:  "REASON_CODE_TASK_UPDATED",
 		83:  "REASON_CODE_TASK_REQUEUED",
 		520: "REASON_CODE_INSUFFICIENT_DEVICES",
@@ -311,6 +317,8 @@ var (
 		"REASON_CODE_CELL_UNREACHABLE":         24,
 		"REASON_CODE_WAITING_FOR_DEPENDENCIES": 80,
 		"REASON_CODE_DEPENDENCY_FAILED":        81,
+		"REASON_CODE_PIPELINE_DOES_NOT_FIT":    440,
+		"REASON_CODE_AWAITING_PIPELINE":        441,
 		"REASON_CODE_TASK_UPDATED":             82,
 		"REASON_CODE_TASK_REQUEUED":            83,
 		"REASON_CODE_INSUFFICIENT_DEVICES":     520,
@@ -2651,7 +2659,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\xdb\b\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*\xa7\t\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -2681,7 +2689,9 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x1bREASON_CODE_LEDGER_RESTORED\x10\x17\x12 \n" +
 	"\x1cREASON_CODE_CELL_UNREACHABLE\x10\x18\x12(\n" +
 	"$REASON_CODE_WAITING_FOR_DEPENDENCIES\x10P\x12!\n" +
-	"\x1dREASON_CODE_DEPENDENCY_FAILED\x10Q\x12\x1c\n" +
+	"\x1dREASON_CODE_DEPENDENCY_FAILED\x10Q\x12&\n" +
+	"!REASON_CODE_PIPELINE_DOES_NOT_FIT\x10\xb8\x03\x12\"\n" +
+	"\x1dREASON_CODE_AWAITING_PIPELINE\x10\xb9\x03\x12\x1c\n" +
 	"\x18REASON_CODE_TASK_UPDATED\x10R\x12\x1d\n" +
 	"\x19REASON_CODE_TASK_REQUEUED\x10S\x12%\n" +
 	" REASON_CODE_INSUFFICIENT_DEVICES\x10\x88\x04\x12#\n" +

@@ -74,6 +74,7 @@ func (r *run) submitTask(submit *scenario.Submit) {
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{Tenant: submit.Tenant, RequestId: submit.RequestID, Spec: spec}}}
 	var result *ledgerpb.Result
+	r.tickCount = 0 // Each submission of a burst may need a tick.
 	r.callPlanner(func() { result = r.planner.ExecuteWithFinished(r.now, command, c.finishedTasks[submit.Tenant]) })
 	r.checkResult(submit, result)
 }

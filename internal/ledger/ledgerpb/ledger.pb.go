@@ -28,6 +28,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PipelineState int32
+
+const (
+	PipelineState_PIPELINE_STATE_UNSPECIFIED PipelineState = 0
+	// Another stage has begun.
+	PipelineState_PIPELINE_STATE_BEGUN PipelineState = 1
+	// Every task that depended on it, directly or not, has been rejected or is itself abandoned.
+	PipelineState_PIPELINE_STATE_ABANDONED PipelineState = 2
+	// Its pipeline's first stages are so small that the pipeline may still be rejected after they have run.
+	PipelineState_PIPELINE_STATE_PROVISIONAL PipelineState = 3
+)
+
+// Enum value maps for PipelineState.
+var (
+	PipelineState_name = map[int32]string{
+		0: "PIPELINE_STATE_UNSPECIFIED",
+		1: "PIPELINE_STATE_BEGUN",
+		2: "PIPELINE_STATE_ABANDONED",
+		3: "PIPELINE_STATE_PROVISIONAL",
+	}
+	PipelineState_value = map[string]int32{
+		"PIPELINE_STATE_UNSPECIFIED": 0,
+		"PIPELINE_STATE_BEGUN":       1,
+		"PIPELINE_STATE_ABANDONED":   2,
+		"PIPELINE_STATE_PROVISIONAL": 3,
+	}
+)
+
+func (x PipelineState) Enum() *PipelineState {
+	p := new(PipelineState)
+	*p = x
+	return p
+}
+
+func (x PipelineState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PipelineState) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (PipelineState) Type() protoreflect.EnumType {
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[0]
+}
+
+func (x PipelineState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PipelineState.Descriptor instead.
+func (PipelineState) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 // InputForm is how a job sees an input.
 type InputForm int32
 
@@ -64,11 +119,11 @@ func (x InputForm) String() string {
 }
 
 func (InputForm) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[0].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (InputForm) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[0]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
 }
 
 func (x InputForm) Number() protoreflect.EnumNumber {
@@ -77,7 +132,7 @@ func (x InputForm) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InputForm.Descriptor instead.
 func (InputForm) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 // Status is the stored lifecycle state. Whether a started job is running or
@@ -134,11 +189,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[2]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -147,7 +202,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 // Reconciliation is a cell's progress after the ledger was restored from a
@@ -187,11 +242,11 @@ func (x Reconciliation) String() string {
 }
 
 func (Reconciliation) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[2].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[3].Descriptor()
 }
 
 func (Reconciliation) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[2]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[3]
 }
 
 func (x Reconciliation) Number() protoreflect.EnumNumber {
@@ -200,7 +255,7 @@ func (x Reconciliation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reconciliation.Descriptor instead.
 func (Reconciliation) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 // Liveness is the committed consequence of an agent's heartbeats.
@@ -239,11 +294,11 @@ func (x Liveness) String() string {
 }
 
 func (Liveness) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[3].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[4].Descriptor()
 }
 
 func (Liveness) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[3]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[4]
 }
 
 func (x Liveness) Number() protoreflect.EnumNumber {
@@ -252,7 +307,7 @@ func (x Liveness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Liveness.Descriptor instead.
 func (Liveness) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 // Transaction atomically replaces the records that it lists, each at most once.
@@ -1654,8 +1709,10 @@ type Task struct {
 	Prediction *Prediction `protobuf:"bytes,460,opt,name=prediction,proto3" json:"prediction,omitempty"`
 	Verdict    *Verdict    `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
-	NeededBy     int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
-	RequeueCount uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	NeededBy int64 `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	// What the other stages of its pipeline imply for a task that has not started.
+	PipelineState PipelineState `protobuf:"varint,440,opt,name=pipeline_state,json=pipelineState,proto3,enum=umbra.ledger.PipelineState" json:"pipeline_state,omitempty"`
+	RequeueCount  uint32        `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	// The time of the last requeue. It is 0 for one before version 3 of the directory.
 	RequeuedAt int64 `protobuf:"varint,82,opt,name=requeued_at,json=requeuedAt,proto3" json:"requeued_at,omitempty"`
 	// The time from finished_at to the transaction that finished the task, from which its retention counts.
@@ -1984,6 +2041,13 @@ func (x *Task) GetNeededBy() int64 {
 		return x.NeededBy
 	}
 	return 0
+}
+
+func (x *Task) GetPipelineState() PipelineState {
+	if x != nil {
+		return x.PipelineState
+	}
+	return PipelineState_PIPELINE_STATE_UNSPECIFIED
 }
 
 func (x *Task) GetRequeueCount() uint32 {
@@ -5008,7 +5072,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xc4\x11\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x89\x12\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -5059,7 +5123,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"prediction\x18\xcc\x03 \x01(\v2\x18.umbra.ledger.PredictionR\n" +
 	"prediction\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
-	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
+	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12C\n" +
+	"\x0epipeline_state\x18\xb8\x03 \x01(\x0e2\x1b.umbra.ledger.PipelineStateR\rpipelineState\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x1f\n" +
 	"\vrequeued_at\x18R \x01(\x03R\n" +
 	"requeuedAt\x12!\n" +
@@ -5365,7 +5430,12 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\x06R\x06callId*U\n" +
+	"\acall_id\x18\x04 \x01(\x06R\x06callId*\x87\x01\n" +
+	"\rPipelineState\x12\x1e\n" +
+	"\x1aPIPELINE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14PIPELINE_STATE_BEGUN\x10\x01\x12\x1c\n" +
+	"\x18PIPELINE_STATE_ABANDONED\x10\x02\x12\x1e\n" +
+	"\x1aPIPELINE_STATE_PROVISIONAL\x10\x03*U\n" +
 	"\tInputForm\x12\x18\n" +
 	"\x14INPUT_FORM_AS_STORED\x10\x00\x12\x18\n" +
 	"\x14INPUT_FORM_DIRECTORY\x10\x01\x12\x14\n" +
@@ -5400,168 +5470,170 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
-	(InputForm)(0),            // 0: umbra.ledger.InputForm
-	(Status)(0),               // 1: umbra.ledger.Status
-	(Reconciliation)(0),       // 2: umbra.ledger.Reconciliation
-	(Liveness)(0),             // 3: umbra.ledger.Liveness
-	(*Transaction)(nil),       // 4: umbra.ledger.Transaction
-	(*Spec)(nil),              // 5: umbra.ledger.Spec
-	(*RetryPolicy)(nil),       // 6: umbra.ledger.RetryPolicy
-	(*JobSize)(nil),           // 7: umbra.ledger.JobSize
-	(*Pipeline)(nil),          // 8: umbra.ledger.Pipeline
-	(*Amendment)(nil),         // 9: umbra.ledger.Amendment
-	(*SpecUpdate)(nil),        // 10: umbra.ledger.SpecUpdate
-	(*Cancellation)(nil),      // 11: umbra.ledger.Cancellation
-	(*Ciphertext)(nil),        // 12: umbra.ledger.Ciphertext
-	(*Input)(nil),             // 13: umbra.ledger.Input
-	(*Usage)(nil),             // 14: umbra.ledger.Usage
-	(*Ownership)(nil),         // 15: umbra.ledger.Ownership
-	(*Verdict)(nil),           // 16: umbra.ledger.Verdict
-	(*Task)(nil),              // 17: umbra.ledger.Task
-	(*Recovery)(nil),          // 18: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 19: umbra.ledger.EngineFault
-	(*Image)(nil),             // 20: umbra.ledger.Image
-	(*Engine)(nil),            // 21: umbra.ledger.Engine
-	(*Restart)(nil),           // 22: umbra.ledger.Restart
-	(*Decision)(nil),          // 23: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 24: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 25: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 26: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 27: umbra.ledger.Move
-	(*Object)(nil),            // 28: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 29: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 30: umbra.ledger.Replica
-	(*Cell)(nil),              // 31: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 32: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 33: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 34: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 35: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 36: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 37: umbra.ledger.FormerPublisher
-	(*PublisherCeiling)(nil),  // 38: umbra.ledger.PublisherCeiling
-	(*LimitStep)(nil),         // 39: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 40: umbra.ledger.Policy
-	(*Expiry)(nil),            // 41: umbra.ledger.Expiry
-	(*Setting)(nil),           // 42: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 43: umbra.ledger.AuditRecord
-	nil,                       // 44: umbra.ledger.Spec.LabelsEntry
-	(*Quota)(nil),             // 45: umbra.ledger.Quota
-	(v1.Priority)(0),          // 46: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 47: umbra.v1.ExecJob
-	(*SyntheticUsage)(nil),    // 48: umbra.ledger.SyntheticUsage
-	(v1.CheckpointMode)(0),    // 49: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 50: umbra.v1.ArrayElement
-	(*Label)(nil),             // 51: umbra.ledger.Label
-	(*DeviceRequest)(nil),     // 52: umbra.ledger.DeviceRequest
-	(*Segment)(nil),           // 53: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 54: umbra.ledger.FencedInstance
-	(*Dispatch)(nil),          // 55: umbra.ledger.Dispatch
-	(*Prediction)(nil),        // 56: umbra.ledger.Prediction
-	(Phase)(0),                // 57: umbra.ledger.Phase
-	(*Eviction)(nil),          // 58: umbra.ledger.Eviction
-	(Rank)(0),                 // 59: umbra.ledger.Rank
-	(*Lease)(nil),             // 60: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 61: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 62: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 63: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 64: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 65: umbra.v1.Output
-	(*Devices)(nil),           // 66: umbra.ledger.Devices
+	(PipelineState)(0),        // 0: umbra.ledger.PipelineState
+	(InputForm)(0),            // 1: umbra.ledger.InputForm
+	(Status)(0),               // 2: umbra.ledger.Status
+	(Reconciliation)(0),       // 3: umbra.ledger.Reconciliation
+	(Liveness)(0),             // 4: umbra.ledger.Liveness
+	(*Transaction)(nil),       // 5: umbra.ledger.Transaction
+	(*Spec)(nil),              // 6: umbra.ledger.Spec
+	(*RetryPolicy)(nil),       // 7: umbra.ledger.RetryPolicy
+	(*JobSize)(nil),           // 8: umbra.ledger.JobSize
+	(*Pipeline)(nil),          // 9: umbra.ledger.Pipeline
+	(*Amendment)(nil),         // 10: umbra.ledger.Amendment
+	(*SpecUpdate)(nil),        // 11: umbra.ledger.SpecUpdate
+	(*Cancellation)(nil),      // 12: umbra.ledger.Cancellation
+	(*Ciphertext)(nil),        // 13: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 14: umbra.ledger.Input
+	(*Usage)(nil),             // 15: umbra.ledger.Usage
+	(*Ownership)(nil),         // 16: umbra.ledger.Ownership
+	(*Verdict)(nil),           // 17: umbra.ledger.Verdict
+	(*Task)(nil),              // 18: umbra.ledger.Task
+	(*Recovery)(nil),          // 19: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 20: umbra.ledger.EngineFault
+	(*Image)(nil),             // 21: umbra.ledger.Image
+	(*Engine)(nil),            // 22: umbra.ledger.Engine
+	(*Restart)(nil),           // 23: umbra.ledger.Restart
+	(*Decision)(nil),          // 24: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 25: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 26: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 27: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 28: umbra.ledger.Move
+	(*Object)(nil),            // 29: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 30: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 31: umbra.ledger.Replica
+	(*Cell)(nil),              // 32: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 33: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 34: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 35: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 36: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 37: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 38: umbra.ledger.FormerPublisher
+	(*PublisherCeiling)(nil),  // 39: umbra.ledger.PublisherCeiling
+	(*LimitStep)(nil),         // 40: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 41: umbra.ledger.Policy
+	(*Expiry)(nil),            // 42: umbra.ledger.Expiry
+	(*Setting)(nil),           // 43: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 44: umbra.ledger.AuditRecord
+	nil,                       // 45: umbra.ledger.Spec.LabelsEntry
+	(*Quota)(nil),             // 46: umbra.ledger.Quota
+	(v1.Priority)(0),          // 47: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 48: umbra.v1.ExecJob
+	(*SyntheticUsage)(nil),    // 49: umbra.ledger.SyntheticUsage
+	(v1.CheckpointMode)(0),    // 50: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 51: umbra.v1.ArrayElement
+	(*Label)(nil),             // 52: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 53: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 54: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 55: umbra.ledger.FencedInstance
+	(*Dispatch)(nil),          // 56: umbra.ledger.Dispatch
+	(*Prediction)(nil),        // 57: umbra.ledger.Prediction
+	(Phase)(0),                // 58: umbra.ledger.Phase
+	(*Eviction)(nil),          // 59: umbra.ledger.Eviction
+	(Rank)(0),                 // 60: umbra.ledger.Rank
+	(*Lease)(nil),             // 61: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 62: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 63: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 64: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 65: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 66: umbra.v1.Output
+	(*Devices)(nil),           // 67: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	17, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	31, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	28, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	45, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	42, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	40, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	43, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	17, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	23, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
-	10, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	46, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	44, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	13, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	47, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	48, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
-	49, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	12, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	8,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	50, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	9,  // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	51, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
-	52, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
-	6,  // 22: umbra.ledger.Spec.retry:type_name -> umbra.ledger.RetryPolicy
-	46, // 23: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	7,  // 24: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
-	9,  // 25: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
-	9,  // 26: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
-	0,  // 27: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 28: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 29: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	23, // 30: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	53, // 31: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	26, // 32: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // 33: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	22, // 34: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	19, // 35: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	18, // 36: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	54, // 37: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	55, // 38: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
-	14, // 39: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	56, // 40: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
-	16, // 41: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	15, // 42: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	23, // 43: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	57, // 44: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	58, // 45: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	59, // 46: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	60, // 47: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	26, // 48: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	25, // 49: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	61, // 50: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	62, // 51: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	63, // 52: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	24, // 53: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	16, // 54: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	64, // 55: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	20, // 56: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	25, // 57: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	65, // 58: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	53, // 59: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	62, // 60: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	25, // 61: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	30, // 62: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	29, // 63: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	25, // 64: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	25, // 65: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	25, // 66: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	35, // 67: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 68: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	36, // 69: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	39, // 70: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 71: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	32, // 72: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	33, // 73: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	34, // 74: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	35, // 75: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	21, // 76: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	51, // 77: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	66, // 78: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	37, // 79: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	38, // 80: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	39, // 81: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	39, // 82: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	38, // 83: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	45, // 84: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	18, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	32, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	29, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	46, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	43, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	41, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	44, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	18, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	24, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	11, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
+	47, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	45, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	14, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	48, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	49, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
+	50, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	13, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	9,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	51, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	10, // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	52, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	53, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	7,  // 22: umbra.ledger.Spec.retry:type_name -> umbra.ledger.RetryPolicy
+	47, // 23: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	8,  // 24: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
+	10, // 25: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	10, // 26: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	1,  // 27: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	6,  // 28: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	2,  // 29: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	24, // 30: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	54, // 31: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	27, // 32: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	28, // 33: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	23, // 34: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	20, // 35: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	19, // 36: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	55, // 37: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	56, // 38: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	15, // 39: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	57, // 40: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
+	17, // 41: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	0,  // 42: umbra.ledger.Task.pipeline_state:type_name -> umbra.ledger.PipelineState
+	16, // 43: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	24, // 44: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	58, // 45: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	59, // 46: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	60, // 47: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	61, // 48: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	27, // 49: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	26, // 50: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	62, // 51: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	63, // 52: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	64, // 53: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	25, // 54: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	17, // 55: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	65, // 56: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	21, // 57: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	26, // 58: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	66, // 59: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	54, // 60: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	63, // 61: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	26, // 62: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	31, // 63: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	30, // 64: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	26, // 65: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	26, // 66: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	26, // 67: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	36, // 68: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	4,  // 69: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	37, // 70: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	40, // 71: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	3,  // 72: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	33, // 73: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	34, // 74: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	35, // 75: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	36, // 76: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	22, // 77: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	52, // 78: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	67, // 79: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	38, // 80: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	39, // 81: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	40, // 82: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	40, // 83: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 84: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	46, // 85: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5582,7 +5654,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1361,6 +1361,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.PipelineState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PipelineState))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.GrantedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedEpoch))
 		i--
@@ -4928,6 +4935,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.GrantedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantedEpoch))
+	}
+	if m.PipelineState != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PipelineState))
 	}
 	if m.Prediction != nil {
 		l = m.Prediction.SizeVT()
@@ -10758,6 +10768,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PipelineState", wireType)
+			}
+			m.PipelineState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PipelineState |= PipelineState(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

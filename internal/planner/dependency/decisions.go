@@ -96,7 +96,7 @@ func (g *Graph) HoldBlockedTask(now int64, task *ledgerpb.Task) bool {
 func (g *Graph) findLastProducer(now int64, task *ledgerpb.Task) (last *ledgerpb.Task, finish int64) {
 	for _, id := range task.Spec.Pipeline.BlockerIds {
 		if producer := g.state.Task(id); producer != nil {
-			if end := max(now, producer.Decision.WindowEnd, lifecycle.GetReservationEnd(producer)); end > finish {
+			if end := max(now, producer.Decision.WindowEnd, getLateFinish(producer), lifecycle.GetReservationEnd(producer)); end > finish {
 				last, finish = producer, end
 			}
 		}
@@ -104,11 +104,24 @@ func (g *Graph) findLastProducer(now int64, task *ledgerpb.Task) (last *ledgerpb
 	return last, finish
 }
 
+// getLateFinish returns when a blocked task that is unlikely to meet its deadline is expected to finish, or 0.
+func getLateFinish(task *ledgerpb.Task) int64 {
+	if ledger.IsBlocked(task) {
+		return task.Decision.SuggestedDeadline
+	}
+	return 0
+}
+
 // estimateWindow moves the window of a blocked task's new deferral, which is its latest one, to readyTime if that is earlier.
+// Otherwise it states that the task is unlikely to run, and with which deadline it would.
 func estimateWindow(task *ledgerpb.Task, readyTime int64) {
-	start := max(readyTime, task.Spec.EarliestStart)
-	if decision := task.Decision; start < decision.WindowStart {
-		decision.WindowStart, decision.WindowEnd = start, start+task.Spec.Duration
+	start, duration := max(readyTime, task.Spec.EarliestStart), ledger.GetExpectedDuration(task)
+	switch decision := task.Decision; {
+	case ledger.IsFinished(task):
+	case start <= decision.WindowStart:
+		decision.WindowStart, decision.WindowEnd = start, start+duration
+	default:
+		decision.WindowUnlikely, decision.SuggestedDeadline = true, start+duration*(100+handoffPercent)/100+handoffMargin
 	}
 }
 

@@ -8,6 +8,7 @@ package dependency
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,6 +54,8 @@ type Graph struct {
 	reviews, expedites, markers btree.Set[uint64]
 	// relaxations has the producers whose latest finish may have become later.
 	relaxations btree.Set[uint64]
+	// relievedIDs is the result of ListRelievedProducers.
+	relievedIDs []uint64
 	// postponedTask is one of the consumers whose review awaits notices, or nil. The last inventory ends the wait of all of them.
 	postponedTask *ledgerpb.Task
 }
@@ -92,6 +95,7 @@ func makeMarkerKey(id uint64) string { return markerPrefix + strconv.FormatUint(
 
 // Observe updates the graph after change was applied or reverted.
 func (g *Graph) Observe(change *ledger.Change) {
+	g.relievedIDs = g.relievedIDs[:0]
 	for _, task := range change.Tasks {
 		if len(g.producers) > 0 || ledger.IsBlocked(task.New) {
 			g.observeConsumer(task.Old, task.New)
@@ -149,7 +153,10 @@ func (g *Graph) removeEdges(task *ledgerpb.Task) {
 	producers := removed.producers
 	removed.producers = nil
 	for _, node := range producers {
-		if node.removedCount++; 2*node.removedCount < len(node.consumers) || len(node.compactConsumers()) > 0 {
+		if node.removedCount++; 2*node.removedCount < len(node.consumers) {
+			continue
+		}
+		if g.relievedIDs = append(g.relievedIDs, node.id); len(node.compactConsumers()) > 0 {
 			continue
 		}
 		delete(g.producers, node.id)
@@ -242,6 +249,25 @@ func (g *Graph) GetNeededBy(task *ledgerpb.Task) int64 {
 	return task.NeededBy
 }
 
+// ListConsumers yields the ids of the blocked tasks that depend on the task with the given id.
+func (g *Graph) ListConsumers(id uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if node := g.producers[id]; node != nil {
+			for _, blocked := range node.consumers {
+				if !blocked.isRemoved() && !yield(blocked.id) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasConsumers reports whether ListConsumers yields anything.
+func (g *Graph) HasConsumers(id uint64) bool { return g.producers[id] != nil }
+
+// ListRelievedProducers returns the ids of the tasks that have lost half or all of their consumers with the last observed change.
+func (g *Graph) ListRelievedProducers() []uint64 { return g.relievedIDs }
+
 // HasWork reports whether Tick has anything to do.
 func (g *Graph) HasWork() bool {
 	return g.reviews.Len()+g.expedites.Len()+g.relaxations.Len()+g.markers.Len() > 0
@@ -305,7 +331,7 @@ func (g *Graph) expediteTask(now int64, id uint64) {
 // computeProducerFinish returns when the producers of a blocked task should finish.
 func (g *Graph) computeProducerFinish(task *ledgerpb.Task) int64 {
 	spec := task.Spec
-	return max(1, min(spec.Deadline, cmp.Or(g.GetNeededBy(task), spec.Deadline))-spec.Duration*(100+handoffPercent)/100-handoffMargin)
+	return max(1, min(spec.Deadline, cmp.Or(g.GetNeededBy(task), spec.Deadline))-ledger.GetExpectedDuration(task)*(100+handoffPercent)/100-handoffMargin)
 }
 
 func (g *Graph) queueRelaxations(blocked *ledgerpb.Task) {

@@ -49,7 +49,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.EngineFault = task.EngineFault
 	next.DeviceMask = task.DeviceMask
 	next.Recovery, next.FencedInstance = task.Recovery, task.FencedInstance
-	next.NeededBy = task.NeededBy
+	next.NeededBy, next.PipelineState = task.NeededBy, task.PipelineState
 	next.RequeueCount = task.RequeueCount
 	next.RequeuedAt = task.RequeuedAt
 	next.Phase, next.Eviction, next.Rank, next.Lease = task.Phase, task.Eviction, task.Rank, task.Lease

@@ -141,7 +141,7 @@ func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
 	task.RequeueCount++
 	task.Cell, task.StorageCells = "", nil
 	task.StartedAt, task.FinishedAt = 0, 0
-	task.NeededBy, task.EstimatedDuration = 0, 0
+	task.NeededBy, task.EstimatedDuration, task.PipelineState = 0, 0, 0
 	task.ExitCode, task.Failure = nil, ""
 	task.FailedAttempts, task.Restart = 0, nil
 	if content := task.Checkpoint.GetContent(); ledger.HasData(content) && len(content.StateTree) == 0 {

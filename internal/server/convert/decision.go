@@ -40,6 +40,8 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 
 	umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES: "a task that it depends on has not finished",
 	umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:        "a task that it depends on did not succeed",
+	umbrav1.ReasonCode_REASON_CODE_AWAITING_PIPELINE:        "the fleet is busy, so it is decided together with the rest of its pipeline",
+	umbrav1.ReasonCode_REASON_CODE_PIPELINE_DOES_NOT_FIT:    "its pipeline is not expected to finish by its deadline beside the work that goes first",
 	umbrav1.ReasonCode_REASON_CODE_TASK_UPDATED:             "the task's deadline, priority or time limit was changed",
 	umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED:            "the task was requeued, and resumes from its last checkpoint",
 }

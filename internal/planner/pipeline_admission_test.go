@@ -1,0 +1,154 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// submitChain submits stages named prefix0, prefix1 and so on, each of which depends on the one before, and returns their request IDs.
+func (s *testShard) submitChain(prefix string, stageCount int, powerWatts, duration, timeout int64, options ...specOption) []string {
+	s.Helper()
+	requestIDs := listRequestIDs(prefix, stageCount)
+	for index, requestID := range requestIDs {
+		s.submit(requestID, powerWatts, duration, timeout, append(options, dependingOn(requestIDs[max(0, index-1):index]...))...)
+	}
+	return requestIDs
+}
+
+// expectWholePipelines fails unless each pipeline has succeeded, or was rejected without any start. At least minSucceededCount must have succeeded.
+func (s *testShard) expectWholePipelines(pipelines [][]string, minSucceededCount int) {
+	s.Helper()
+	succeededCount := 0
+	for _, requestIDs := range pipelines {
+		hasSucceeded := s.tasks[requestIDs[0]].Status == pb.Status_STATUS_SUCCEEDED
+		for _, requestID := range requestIDs {
+			if hasSucceeded {
+				s.expectStatus(requestID, pb.Status_STATUS_SUCCEEDED)
+			} else {
+				s.expectDecision(requestID, rejected, "PIPELINE_DOES_NOT_FIT")
+			}
+		}
+		if hasSucceeded {
+			succeededCount++
+		}
+	}
+	if succeededCount < minSucceededCount {
+		s.Errorf("%d pipelines have succeeded, expected at least %d", succeededCount, minSucceededCount)
+	}
+}
+
+// submitOverload submits 40 chains that share a deadline. Two cells can finish 20 of them.
+func (s *testShard) submitOverload() (pipelines [][]string) {
+	for index := range 40 {
+		pipelines = append(pipelines, s.submitChain(fmt.Sprint("chain", index, "-"), 3, 400, 20*second, 170*second))
+	}
+	return pipelines
+}
+
+func TestOverloadRejectsWholePipelinesAndFinishesTheOthers(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		s := newTestShard(t, 1, 2)
+		pipelines := s.submitOverload()
+		if hasFailover {
+			s.restartPlanner()
+		}
+		s.advance(2 * second)
+		s.expectDecision(pipelines[39][2], rejected, "PIPELINE_DOES_NOT_FIT")
+		if hasFailover {
+			s.restartPlanner()
+		}
+		s.advance(170 * second)
+		s.expectWholePipelines(pipelines, 16)
+	}
+}
+
+func TestRejectedPipelineSucceedsWithItsSuggestedDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	last := s.submitOverload()[39]
+	s.advance(2 * second)
+	deadline := s.expectDecision(last[0], rejected, "PIPELINE_DOES_NOT_FIT").SuggestedDeadline
+	expectEqual(t, "whether the suggestion is within twice the time", deadline < s.now+340*second, true)
+	for _, requestID := range last {
+		expectEqual(t, "refusal", s.tryWithFinished(newRequeueCommand(requestID, &pb.Amendment{Deadline: deadline})).Refusal, pb.Refusal_REFUSAL_NONE)
+	}
+	s.advance(deadline - s.now)
+	s.expectStatus(last[2], pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestFloodOfPipelinesSparesAnotherTenant(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.submitOverload()
+	s.advance(2 * second)
+	requestIDs := listRequestIDs("small", 3)
+	for index, requestID := range requestIDs {
+		command := newSubmitCommand(requestID, s.newSpec(400, 20*second, 168*second, dependingOn(requestIDs[max(0, index-1):index]...)))
+		command.GetSubmit().Tenant = "small"
+		s.execute(command)
+	}
+	s.advance(170 * second)
+	s.expectStatus("small2", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestSmallFirstStageDoesNotAdmitItsFanOut(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	var pipelines [][]string
+	for index := range 30 {
+		root, tiles := fmt.Sprint("root", index), listRequestIDs(fmt.Sprint("tile", index, "-"), 6)
+		s.submit(root, 5, second, 100*second, dependingOn())
+		for _, tile := range tiles {
+			s.submit(tile, 400, 10*second, 100*second, dependingOn(root))
+		}
+		pipelines = append(pipelines, tiles)
+		s.advance(3 * second)
+	}
+	s.advance(100 * second)
+	s.expectWholePipelines(pipelines, 18)
+}
+
+func TestPipelineThatIsTooLongIsWarnedAndRunsOnAnIdleFleet(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	requestIDs := s.submitChain("stage", 4, 100, minute, 150*second)
+	decision := s.expectDecision("stage3", deferred, "WAITING_FOR_DEPENDENCIES")
+	expectEqual(t, "warning of stage3", decision.WindowUnlikely, true)
+	expectEqual(t, "whether the suggestion covers every stage", decision.SuggestedDeadline > s.now+4*minute, true)
+	expectEqual(t, "warning of stage1", s.tasks["stage1"].Decision.WindowUnlikely, false)
+	for _, requestID := range requestIDs {
+		s.advance(10 * second)
+		s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{}))
+	}
+	s.expectStatus("stage3", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestTaskWithALaterDeadlineThanItsConsumerIsNotRejectedWithIt(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.submitOverload()
+	s.submit("producer", 400, 20*second, hour, dependingOn())
+	s.submit("consumer", 400, 20*second, 45*second, dependingOn("producer"))
+	s.advance(5 * minute)
+	s.expectStatus("producer", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestStagesOfAFailedPipelineAreAbandonedUntilItIsRequeued(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("failing", 100, minute, hour, dependingOn())
+	s.submitMany("busy", 30, 1_000, minute, hour)
+	s.submitChain("sibling", 2, 1_000, minute, 50*minute)
+	s.submit("merge", 100, minute, 50*minute, dependingOn("failing", "sibling1"))
+	s.execute(newExitCommand(s.tasks["failing"], &pb.ExitReport{ExitCode: 1}))
+	s.advance(second)
+	s.expectDecision("merge", rejected, "DEPENDENCY_FAILED")
+	expectEqual(t, "whether both siblings are abandoned", ledger.IsAbandoned(s.tasks["sibling0"]) && ledger.IsAbandoned(s.tasks["sibling1"]), true)
+	s.advance(20 * minute)
+	s.expectStatus("sibling0", pb.Status_STATUS_PENDING)
+
+	for _, requestID := range []string{"failing", "merge"} {
+		expectEqual(t, "refusal", s.tryWithFinished(newRequeueCommand(requestID, &pb.Amendment{})).Refusal, pb.Refusal_REFUSAL_NONE)
+	}
+	s.advance(second)
+	expectEqual(t, "whether a sibling is abandoned", ledger.IsAbandoned(s.tasks["sibling0"]) || ledger.IsAbandoned(s.tasks["sibling1"]), false)
+	s.advance(29 * minute)
+	s.expectStatus("merge", pb.Status_STATUS_SUCCEEDED)
+}

@@ -1,0 +1,53 @@
+# Admitting and shedding whole pipelines
+
+## The problem
+
+At 1.2 times its budget the planner started every pipeline and completed three in ten. It decided task by task: a first stage took any free load, and a later one
+waited like a new task until it expired. Most finished work belonged to pipelines that never ended.
+
+The figures below come from `scenario evaluate` on `generate pipelines --duration 3000s`, seed 1, and are the work of complete pipelines over the bound, and the share of
+the finished work that was wasted. Independent tasks of the same sizes reach 0.974.
+
+## What decides whether a pipeline runs
+
+I expected a threshold on the admitted work to do most of it, as in the reference scheduler. It did not: the threshold that worked was 20% to 40% of the supply, since priorities and
+shares decide who gets that supply, and a batch pipeline gets only what is left. No constant would suit another mix.
+
+| Option | Goodput | Wasted | Verdict |
+| --- | --- | --- | --- |
+| All stages in one tier, and a threshold of 30% or 50% of the supply (*) | 0.877; 0.822 | 2.6%; 9.5% | Ignores priorities and shares, and needs tuning |
+| First stages queue as usual, and the pipeline is rejected at its latest start; later stages rank earlier in their tier | 0.881 | 5.1% | Batch and excess stages starve halfway |
+| The same, and later stages move to the standard tier, but the other first stages of a fan-in do not (*) | 0.848 | 5.4% | |
+| The same, with those first stages too | 0.926 | 0.2% | A flood of batch pipelines would overtake every standard task |
+| A stage moves up only after 40% of its slack, and only to the tier that its tenant's usage allows (chosen) | 0.924 | 0.1% | |
+
+(*) Measured while every generated task made as much heat as it drew power. The bound takes the lower of the fleet's total power and total heat, so it was 4% too high there, and independent tasks reached 0.937. The
+generator has drawn heat ratios since.
+
+So the queue is the admission test. It already knows priorities, shares, quotas, pins and every resource, and it does not care how wrong the declarations are. The latest start keeps 60% of the slack
+for the later stages, but at most 70% of the critical path, so that a batch with a distant deadline can still fill the time until then.
+
+## Telling the tenant at once
+
+The queue alone rejects late: 17% of the offered work, all at its latest start. Two tests move 13 of those points to the first second, and cost no goodput.
+
+- Each queue measures the work that began while one of its pipelines waited. Once a pipeline has missed its start, a new one is rejected if the backlog ahead exceeds 35% of what that rate starts in time. At 100%, only 5 points were early.
+- The admitted work that is due by the deadline must fit in 90% of the supply. A tenant within its weighted share of that is exempt.
+
+The fluid plan's estimate for the first stage rejected nothing, and for the largest stage it moved 1 to 6 points and left goodput unchanged. A measured rate for each tenant gained only where the next section gains more. Both are gone.
+
+## Small first stages
+
+A first stage of 10 W finds free load anywhere, and its fan-out then waits. In bursts of such pipelines, 33% of the work was wasted at a goodput of 0.61. A pipeline now counts as begun only once 15% of its work has
+started; until then its later stages are provisional, and compete like first ones. That gave 0.78 and 3%. The rest is idle time before the next burst, because the margin of the latest start has rejected too much.
+
+## The stages arrive one by one
+
+The API has no call for a whole pipeline, clients send first stages before their consumers, and tenants must need no new field. An accepted task is never rejected with its pipeline.
+So while tasks wait for capacity and some pipeline is live, a task with a group waits 0.1 to 1 s for consumers. On a fleet with free capacity it starts at once, and a pipeline that is too long by its declarations is only warned:
+declarations are three times too high at the median, and rejecting it would break programs that work today.
+
+## State
+
+Only three marks are in the ledger: begun, provisional and abandoned. A review finds a pipeline by a search of the dependency graph, bounded at 2,048 stages. An earlier draft merged sets as
+stages arrived, which depended on the order in which a replica loads its tasks.
