@@ -44,6 +44,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.credentialsDirectory, "credentials-dir", "", "`directory` with the agent's credentials, outside --data-dir")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for checkpoints and running jobs")
 	flags.StringVar(&config.HardwareAddress, "hardware", "", "`address` of the sensor: the simulator or a hardware adapter")
+	flags.BoolVar(&config.IsGround, "ground", false, "the cells are on the ground: they store copies, run no job and need no sensor")
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`address` for checkpoint transfers")
 	flags.StringVar(&config.TransferAddress, "advertise", "", "`address` at which other nodes reach --listen (default: --listen)")
 	flags.StringVar(&config.Platform, "platform", "", "`name` of the cells' platform (default: a cell's name up to its last hyphen)")
@@ -67,8 +68,8 @@ func newAgentCommand() *cobra.Command {
 	})
 	addFaultSocketFlag(command, &options.faultSocket)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {
-			return newUsageError("--credentials-dir, --data-dir and --hardware are required")
+		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" && !config.IsGround {
+			return newUsageError("--credentials-dir, --data-dir and --hardware are required; --ground needs no --hardware")
 		}
 		if err := applyCapabilities(); err != nil {
 			return exitError{err, exitUsage}
@@ -133,7 +134,9 @@ func serveCells(ctx context.Context, config agent.Config, options agentFlags) er
 	if !options.isProcessModeDisabled {
 		options.execConfig.EngineDirectory = filepath.Join(config.DataDirectory, "engine")
 	}
-	if options.isExecDisabled {
+	if config.IsGround {
+		config.ExecUnavailable = "the agent runs with --ground"
+	} else if options.isExecDisabled {
 		config.ExecUnavailable = "the agent runs with --disable-exec"
 	} else if execDriver, err := exec.New(options.execConfig); err != nil {
 		config.ExecUnavailable = err.Error()

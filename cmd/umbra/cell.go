@@ -42,6 +42,14 @@ func formatBudget(reservedWatts, limitWatts float64) string {
 
 func describeConditions(cell *umbrav1.Cell) string {
 	var conditions []string
+	if cell.Ground {
+		conditions = append(conditions, "on the ground")
+	}
+	if end := cell.OutOfContact.GetEnd(); end != nil {
+		conditions = append(conditions, "out of contact until "+end.AsTime().Format(time.RFC3339))
+	} else if cell.OutOfContact != nil {
+		conditions = append(conditions, "no further contact is planned")
+	}
 	if cell.SafeToSwitchOff {
 		conditions = append(conditions, "safe to switch off")
 	}

@@ -27,6 +27,7 @@ cluster.json to do that. With a used data directory, it resumes that cluster.`,
 	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for the cluster's credentials, data and logs (required)")
 	flags.Var(newWattsValue(&options.Shape.Fleet.ApprovalThresholdWatts), "approval-threshold", "a task above this power needs approval")
 	flags.StringArrayVar(&options.AgentFlags, "agent-flag", nil, "`flag` for every agent, such as --stand-in-gpus=2")
+	addGroundCellsFlag(command, &options.Shape.Fleet)
 	addShapeFlags(command, &options.Shape)
 	applyOrbitFlags := addFleetFlags(command, &options.Shape.Fleet)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -51,6 +52,10 @@ cluster.json to do that. With a used data directory, it resumes that cluster.`,
 		return nil
 	}
 	return command
+}
+
+func addGroundCellsFlag(command *cobra.Command, fleet *scenario.Fleet) {
+	command.Flags().IntVar(&fleet.GroundCells, "ground-cells", 0, "number of cells on the ground, which only store copies")
 }
 
 func addShapeFlags(command *cobra.Command, shape *devcluster.Shape) {
@@ -87,6 +92,6 @@ func listShapeFlagValues(shape devcluster.Shape) map[string]any {
 	return map[string]any{
 		"servers": shape.ServerCount, "shards": shape.ShardCount, "cells-per-process": shape.CellsPerProcess,
 		"platforms": shape.Fleet.Platforms, "cells-per-platform": shape.Fleet.CellsPerPlatform, "backplane": shape.Fleet.BackplaneBitsPerSecond,
-		"orbits": shape.Fleet.Orbits != nil, "tle-file": orbits.TLEFile, "start-time": orbits.StartTime.UTC().String(), "time-scale": orbits.TimeScale,
+		"ground-cells": shape.Fleet.GroundCells, "orbits": shape.Fleet.Orbits != nil, "tle-file": orbits.TLEFile, "start-time": orbits.StartTime.UTC().String(), "time-scale": orbits.TimeScale,
 	}
 }

@@ -117,7 +117,11 @@ func newLinkListCommand() *cobra.Command {
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 		now := time.Now()
 		return printList(command, cluster.ListLinkPlans(command.Context(), *platform), []any{"PLATFORM", "GROUND LINK", "CROSSLINK"}, func(plan *umbrav1.LinkPlan) []any {
-			return []any{plan.Platform, describeLink(plan.GroundLink, now), describeLink(plan.Crosslink, now)}
+			groundLink := describeLink(plan.GroundLink, now)
+			if gap := plan.EstimatedGap; gap.GetEnd().AsTime().After(now) {
+				groundLink += fmt.Sprintf("; a gap is estimated from %s to %s", formatTimeFrom(gap.Start, now), formatTimeFrom(gap.End, now))
+			}
+			return []any{plan.Platform, groundLink, describeLink(plan.Crosslink, now)}
 		})
 	})
 	return command

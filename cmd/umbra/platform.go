@@ -23,6 +23,9 @@ func newPlatformListCommand() *cobra.Command {
 			headers := []any{"PLATFORM", "LOW POWER", "LINK GAP", "CELLS"}
 			return printList(command, cluster.ListPlatforms(command.Context()), headers, func(platform *umbrav1.Platform) []any {
 				var classes []string
+				if platform.Ground {
+					classes = []string{"on the ground, for copies only"}
+				}
 				for _, class := range platform.CellClasses {
 					description := fmt.Sprintf("%d with %s", class.CellCount, formatLabels(class.Labels))
 					if class.Devices != nil {

@@ -16,6 +16,7 @@ func newContactsCommand() *cobra.Command {
 	flags.Var(newSecondsValue(&options.LateSeconds), "late-by", "delay of a late contact")
 	flags.BoolVar(&options.IsUnplanned, "unplanned", false, "give the scheduler no link plans")
 	flags.BoolVar(&options.LacksCrosslinks, "no-crosslinks", false, "let no platform reach another")
+	addGroundCellsFlag(command, &options.Fleet)
 	addWaveFlags(command, &options.WaveOptions, func() (scenario.Scenario, error) { return scenario.GenerateContacts(options) })
 	return command
 }

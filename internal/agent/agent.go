@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -49,6 +50,8 @@ type Config struct {
 	Platform string
 	// HardwareAddress is the host:port of the sensor.
 	HardwareAddress string
+	// IsGround makes the cells ground cells. They need no sensor, and send only their events to HardwareAddress, if it is set.
+	IsGround bool
 	// Listener accepts checkpoint transfers. Peers reach it at TransferAddress.
 	Listener        net.Listener
 	TransferAddress string
@@ -113,6 +116,8 @@ type agent struct {
 	allowedMillicores atomic.Int64
 	imageSlot         chan struct{}
 	bulkPacer         bulkPacer
+	// groundCells has the name of each peer that is known to be a ground cell.
+	groundCells sync.Map
 	// linkAllowance is the time.Duration that a session last added to its timeouts.
 	linkAllowance atomic.Int64
 	// renewalDue asks for an early check of the credentials.
@@ -147,6 +152,7 @@ func Run(ctx context.Context, config Config) error {
 	a.timers.changed, a.renewalDue = wait.NewSignal(), wait.NewSignal()
 	a.writeBacklog.sampledAt = a.startedAt
 	a.lease.agent = a
+	a.bulkPacer.limiter = checkpoint.NewLimiter(math.Inf(1))
 	a.imageSlot = make(chan struct{}, 1)
 	a.connectionPool = newConnectionPool(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
@@ -157,8 +163,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "limiter", a.Limiter, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
 	a.goroutines.Go(a.runTimers)
-	a.goroutines.Go(a.sensor.run)
-	a.goroutines.Go(a.lease.run)
+	if a.IsGround {
+		a.applyGroundReadings()
+	} else {
+		a.goroutines.Go(a.lease.run)
+	}
+	if a.HardwareAddress != "" {
+		a.goroutines.Go(a.sensor.run)
+	}
 	a.goroutines.Go(a.runCPUMeter)
 	a.goroutines.Go(a.reportMeasurements)
 	a.goroutines.Go(a.acceptTransfers)
@@ -184,7 +196,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
-		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), Labels: ledger.ToLabels(a.Labels), Devices: a.Devices,
+		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), Labels: ledger.ToLabels(a.Labels), Devices: a.Devices, IsGround: a.IsGround,
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable), Limiter: core.SanitizeMessage(a.Limiter),
 	}

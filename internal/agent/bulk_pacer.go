@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/roundtrip"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 )
 
 // Times are in milliseconds, and rates in bytes a second.
@@ -28,7 +31,7 @@ const (
 	minBulkPieceBytes   = 1 << 10
 )
 
-// bulkPacer makes the logs, downloads and uploads on a ground link yield to its control traffic.
+// bulkPacer makes the logs, downloads, uploads and copies on a ground link yield to its control traffic.
 //
 // No process sees the link's queue, so it is inferred as in LEDBAT (RFC 6817): the rate halves
 // while the session's round trip exceeds that of the idle link, and otherwise grows while it is in use.
@@ -37,6 +40,8 @@ type bulkPacer struct {
 	// rate is 0 while bulk data is not paced.
 	rate     atomic.Int64
 	baseline atomic.Int64
+	// limiter, unless it is nil, follows rate. It admits the frames of the transfers in order of priority.
+	limiter *checkpoint.Limiter
 
 	mutex sync.Mutex
 	// minima holds the shortest round trip of the present window, which lasts until windowEnd, and of the previous one.
@@ -78,7 +83,9 @@ func (p *bulkPacer) addSample(now, roundTrip int64) {
 	default:
 		rate *= 2
 	}
-	p.rate.Store(min(rate, maxBulkRate))
+	if rate = min(rate, maxBulkRate); p.rate.Swap(rate) != rate && p.limiter != nil {
+		p.limiter.SetRate(cmp.Or(float64(rate), math.Inf(1)))
+	}
 	p.adjustedAt, p.busyTime = now, 0
 }
 
@@ -93,7 +100,7 @@ func (p *bulkPacer) waitForBytes(ctx context.Context, byteCount int, rate int64)
 	wait.Sleep(ctx, delay)
 }
 
-// pacedConnection is a server's connection to a cell.
+// pacedConnection is a cell's connection with a server or a ground cell.
 type pacedConnection struct {
 	net.Conn
 	// socket is below the TLS of Conn.

@@ -88,7 +88,8 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		OpenInput: c.inputCache.OpenForPeer, CheckImage: c.checkImage, AwaitStaging: c.awaitStaging, MeasureArtifact: c.measureArtifact,
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived, AcceptHandoff: c.acceptHandoff,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
-		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
+		FindLinkLimiter: a.findLinkLimiter,
+		MayAwait:        c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
 	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
 	recoveryErr := c.recoverWorkspaces(&config)

@@ -147,6 +147,9 @@ func (n inputNetwork) OpenCache(ctx context.Context, holder *agentpb.InputHolder
 }
 
 func (n inputNetwork) OpenReplica(ctx context.Context, holder *agentpb.InputHolder, source *agentpb.InputSource) (inputs.Tree, error) {
+	if holder.IsGround {
+		n.cell.agent.groundCells.Store(holder.Cell, true)
+	}
 	return n.cell.transport.OpenResultByDigest(ctx, checkpoint.Peer{Name: holder.Cell, Address: holder.Address},
 		checkpoint.ObjectID(source.ObjectId), getSourceVersion(source), source.ResultTree, getInputPriority())
 }

@@ -24,6 +24,9 @@ type readingLease struct {
 
 // renew extends the lease after the confirmation of a request that was sent at sentAt.
 func (l *readingLease) renew(sentAt int64) {
+	if l.agent.IsGround {
+		return
+	}
 	l.enforceExpiry()
 	if previous := l.expiresAt.Swap(sentAt + hardware.ReadingValidity.Milliseconds()); l.agent.getTime() >= previous {
 		l.advanceCells()

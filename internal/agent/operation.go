@@ -155,6 +155,9 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
 	priority := peer.ComputePriority(operation.Purpose, operation.Task.Move.GetAttempt())
+	if operation.Purpose == core.PurposeResult {
+		priority = peer.ComputePriority(operation.Purpose, uint64(operation.Task.Spec.Deadline))
+	}
 	options := checkpoint.PushOptions{IsRecoveryPoint: operation.IsPoint, MinimizesBytes: operation.MinimizesBytes}
 	receipts, err := c.transport.ReplicateWithOptions(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority, options)
 	var result core.Result

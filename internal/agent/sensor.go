@@ -98,6 +98,9 @@ func (s *sensor) markDrawPending(c *cell) {
 func (s *sensor) queueEvent(event *umbrav1.JobEvent) {
 	event.TimeUnixNanos = time.Now().UnixNano()
 	s.agent.metrics.recordEvent(event.Kind)
+	if s.agent.IsGround && s.agent.HardwareAddress == "" {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.events) < maxQueuedEvents {
@@ -202,7 +205,7 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 }
 
 func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
-	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
+	if c := s.agent.cellsByName[sensed.Cell]; c != nil && !s.agent.IsGround {
 		c.corePower.Store(max(0, sensed.CorePowerMilliwatts))
 		c.isReadingUnavailable.Store(sensed.Unavailable)
 		c.isOverheadInSafetyShare.Store(sensed.SafetyShareIncludesAgent)

@@ -350,6 +350,7 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 			if update.Full {
 				recordAnswer(c).Restore(update)
 			}
+			a.recordGroundReplicas(update.Objects)
 			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
 			if update.Record != nil && update.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE {
 				s.registeredAt.Store(response.LedgerTime)

@@ -61,9 +61,7 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 		connection.Close()
 		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
 	}
-	if isFromServer := route.SourceCell == ""; isFromServer {
-		connection = pacedConnection{Conn: connection, socket: raw, ctx: a.ctx, pacer: &a.bulkPacer}
-	}
+	connection = a.paceGroundLink(route.SourceCell, connection, raw)
 	return c.transport.Accept(a.ctx, route.SourceCell, meteredConnection{a.WrapTransfer(connection), c})
 }
 
@@ -135,9 +133,12 @@ func (c *cell) shouldDelayReceipt(taskID uint64) bool {
 	return c.core.IsPreparing(taskID)
 }
 
-// dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.
+// dialPeer connects through the backplane proxy if the hardware names one and both cells are in orbit, and directly otherwise.
 func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, error) {
 	proxyAddress, proxyKey := c.agent.sensor.getBackplane()
+	if c.agent.IsGround || c.agent.isOnGround(target.Name) {
+		proxyAddress = ""
+	}
 	if address := cmp.Or(proxyAddress, target.Address); address != "" {
 		return c.dialAddress(ctx, target.Name, address, proxyAddress != "", proxyKey)
 	}
@@ -163,5 +164,5 @@ func (c *cell) dialAddress(ctx context.Context, targetCell, address string, isPr
 	if err != nil {
 		return nil, err
 	}
-	return c.agent.WrapTransfer(connection), nil
+	return c.agent.WrapTransfer(c.agent.paceGroundLink(targetCell, connection, raw)), nil
 }

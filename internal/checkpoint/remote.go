@@ -242,7 +242,7 @@ func computeFrameChecksum(payload []byte) []byte {
 }
 
 func (w pacedWriter) Write(data []byte) (int, error) {
-	if err := w.config.SendLimiter.waitWithRank(w.stream.ctx, w.rank, countWireBytes(len(data))); err != nil {
+	if err := w.waitToSend(w.stream.ctx, w.stream, len(data)); err != nil {
 		return 0, err
 	}
 	if err := w.stream.writeFrame(frameChecksum, computeFrameChecksum(data)); err != nil {

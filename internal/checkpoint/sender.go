@@ -233,7 +233,7 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 		delta.computeDeltas(s.object, request, chunks, frame[frameHeaderSize:])
 		scratch.data = frame
 		kind, frame := compression.encodeFrame(frame, &delta, compressed)
-		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(kind, frame) != nil {
+		if s.waitToSend(ctx, c, len(frame)) != nil || c.writePreparedFrame(kind, frame) != nil {
 			return nil
 		}
 	}

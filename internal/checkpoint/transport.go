@@ -81,6 +81,8 @@ type TransportConfig struct {
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
 	SendLimiter    *Limiter
 	ReceiveLimiter *Limiter
+	// FindLinkLimiter, if set, returns a further limiter for the data that is sent to the named peer, or nil.
+	FindLinkLimiter func(peerName string) *Limiter
 	// MayAwait, if not nil, delays each request until it accepts awaitedBytes, which includes the request.
 	MayAwait func(awaitedBytes int64) bool
 	// OnAbandoned, if not nil, gets the bytes that a failed transfer has requested and will not read.
@@ -119,6 +121,16 @@ func (t transfer) reserveBytes(ctx context.Context, byteCount int64) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// waitToSend blocks until byteCount bytes may be sent on s.
+func (t transfer) waitToSend(ctx context.Context, s *stream, byteCount int) error {
+	if t.config.FindLinkLimiter != nil {
+		if err := t.config.FindLinkLimiter(s.peerName).waitWithRank(ctx, t.rank, countWireBytes(byteCount)); err != nil {
+			return err
+		}
+	}
+	return t.config.SendLimiter.waitWithRank(ctx, t.rank, countWireBytes(byteCount))
 }
 
 // abandonBytes ends the wait for byteCount reserved bytes, which may still reach the cell.

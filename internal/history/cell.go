@@ -113,6 +113,12 @@ func computeCommitTimes(spans []*reservationSpan) map[Position]time.Duration {
 func (c *checker) checkCells(items []*cellItem) {
 	for _, group := range groupItems(items, func(item *cellItem) string { return item.Cell }) {
 		cell := c.assembleCell(group)
+		if len(cell.Versions) > 0 && cell.Versions[0].IsGround {
+			if len(cell.reservations) > 0 {
+				c.findings.add(RuleOvercommittedState, cell.reservations[0].From.Time, cell.Name, "the cell is on the ground, and has %d reservations", len(cell.reservations))
+			}
+			continue
+		}
 		if len(cell.Versions) == 0 || len(cell.Metered) == 0 {
 			c.findings.add(RuleIncompleteHistory, 0, cell.Name, "the cell has %d ledger records and %d meter samples", len(cell.Versions), len(cell.Metered))
 			continue

@@ -45,7 +45,7 @@ func newPosition(at time.Duration) Position {
 }
 
 func newCellCommit(position Position, name, state string, limit Load) *Commit {
-	return &Commit{Position: position, Cells: []CellRecord{{name, name[:2], state, Curve{{0, limit}}}}}
+	return &Commit{Position: position, Cells: []CellRecord{{name, name[:2], state, Curve{{0, limit}}, false}}}
 }
 
 func newTaskCommit(at time.Duration, record TaskRecord) *Commit {
@@ -278,6 +278,11 @@ var violatingHistories = []struct {
 		f.calls[2].Method, f.calls[2].Request, f.calls[2].Code, f.calls[2].Reply = MethodSubmit, f.calls[0].Request, CodeAlreadyExists, nil
 	}},
 
+	{RuleOvercommittedState, "job on a ground cell", func(f *fixture) {
+		for _, commit := range f.cells {
+			commit.Cells[0].IsGround = true
+		}
+	}},
 	{RuleOvercommittedState, "future reservation", func(f *fixture) {
 		f.deferred[0].Tasks[0].Cell = "p0-c0"
 		f.deferred[0].Tasks[0].Reservation = []Segment{{26 * second, 29 * second, Load{1_700_001, 0}}}

@@ -136,7 +136,7 @@ func (c Converter) convertCell(cell *umbrav1.Cell) CellRecord {
 	for _, step := range cell.Timeline {
 		limits = limits.Append(c.convertTime(step.Start), convertLoad(step.PowerLimitWatts, step.HeatLimitWatts))
 	}
-	return CellRecord{cell.Name, cell.Platform, convertEnum(umbrav1.CellState_name, cell.State), limits}
+	return CellRecord{cell.Name, cell.Platform, convertEnum(umbrav1.CellState_name, cell.State), limits, cell.Ground}
 }
 
 // ConvertObservation converts one response of the simulator's Observe stream.

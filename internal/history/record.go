@@ -293,6 +293,8 @@ type CellRecord struct {
 	State    string `json:"state"`
 	// Limits are the present and forecast limits that have reached the ledger.
 	Limits Curve `json:"limits"`
+	// IsGround is set for a cell without limits or a meter.
+	IsGround bool `json:"ground,omitempty"`
 }
 
 // Witness lists commits of one shard in the order in which one watcher got them.

@@ -124,9 +124,12 @@ func GetPlatformLoad(cell *ledgerpb.Cell) timeline.Load {
 }
 
 // ComputeCustomerLimits returns the cell's capacity, and its limits less
-// GetPlatformLoad. A limit below that load leaves customers zero.
+// GetPlatformLoad. A limit below that load leaves customers zero, and so does any limit of a ground cell.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
 	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
+	if IsGround(cell) {
+		return []timeline.Limit{{Load: capacity}}
+	}
 	platformLoad := GetPlatformLoad(cell)
 	for index, step := range cell.Limits {
 		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{

@@ -129,3 +129,60 @@ func TestCopiesAvoidPlannedCrosslinkGap(t *testing.T) {
 	}
 	d.submit("p1-c0") // A job that fetches nothing still starts there.
 }
+
+func TestJobGetsHoldersOnPlatformWhoseContactIsNext(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: "p1", GroundLink: d.listAlternatingSteps(0, 20*minute)})
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: "p2", GroundLink: d.listAlternatingSteps(0, 10*minute)})
+	d.silencePlatform("p1")
+	d.silencePlatform("p2")
+	d.advance(4 * second)
+	id := d.submit("p0-c0")
+	object := d.state.Object(id)
+	if platforms := d.listReplicaPlatforms(id); !slices.Equal(platforms, []string{"p0", "p0", "p2"}) {
+		t.Fatalf("platforms = %v, expected p0, p0 and p2", platforms)
+	}
+
+	// Until its contact, the holder refuses the copy.
+	d.report(newReplicaFailureReport("p0-c0", id, ""), pb.Refusal_REFUSAL_NONE)
+	d.report(newReplicaFailureReport("p0-c0", id, object.Replicas[2].Cell), pb.Refusal_REFUSAL_NONE)
+
+	if replicas := d.state.Object(id).Replicas; d.state.Object(id) != object {
+		t.Errorf("replicas = %v, expected %v", replicas, object.Replicas)
+	}
+	d.checkpoint(id)
+}
+
+// passGap silences p0 for gapLength, and then lets it be in contact for contactLength.
+func (d *dataPlane) passGap(gapLength, contactLength int64) {
+	d.silencePlatform("p0")
+	d.advance(gapLength)
+	clear(d.silent)
+	d.advance(contactLength)
+}
+
+func TestOnlySeriesOfUnplannedGapsYieldsEstimatedPlan(t *testing.T) {
+	for name, separateGaps := range map[string]func(*dataPlane){
+		"series":       func(*dataPlane) {},
+		"long contact": func(d *dataPlane) { d.advance(20 * minute) },
+		"election":     func(d *dataPlane) { d.planner.BecomeLeader(d.now); d.advance(second) },
+		"operator":     func(d *dataPlane) { d.planGroundLink(hour, 2*hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDataPlane(t, 3, 1)
+			d.advance(second)
+			d.passGap(90*second, 20*second)
+			separateGaps(d)
+
+			d.passGap(90*second, second)
+
+			if isEstimated := d.state.LinkPlan("p0").GetIsGroundLinkEstimated(); isEstimated != (name == "series") {
+				t.Fatalf("plan = %v, expected an estimate only for a series", d.state.LinkPlan("p0"))
+			}
+			start, end, _ := d.state.GetNextGap("p0", d.now)
+			if name == "series" && ((start-d.now+500)/second != 19 || (end-start)/second != 90) {
+				t.Errorf("gap = [%d, %d) ms from now, expected 90 s from about 19 s on", start-d.now, end-d.now)
+			}
+		})
+	}
+}

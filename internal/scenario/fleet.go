@@ -40,6 +40,8 @@ type Fleet struct {
 	// GroundLink and Crosslink are the conditions of each platform's links. A link that is nil is not emulated.
 	GroundLink *LinkConditions `json:"ground_link,omitempty"`
 	Crosslink  *LinkConditions `json:"crosslink,omitempty"`
+	// GroundCells is the number of cells on the ground, which CountCells omits.
+	GroundCells int `json:"ground_cells,omitempty"`
 }
 
 // Orbits turns on the orbit and thermal models.
@@ -137,6 +139,7 @@ func (f *Fleet) Validate() error {
 		checkRange("approval_threshold_watts", f.ApprovalThresholdWatts, 0, maxWatts),
 		checkRange("cell_reset_mtbf_seconds", f.CellResetMTBFSeconds, 0, maxMTBFSeconds),
 		checkRange("platform_loss_mtbf_seconds", f.PlatformLossMTBFSeconds, 0, maxMTBFSeconds),
+		checkRange("ground_cells", float64(f.GroundCells), 0, maxGroundCellCount),
 		f.GroundLink.validate("ground_link."),
 		f.Crosslink.validate("crosslink."),
 	)

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -70,6 +71,10 @@ func (o *storedObject) isLost() bool {
 		cell := o.cells[replica.Cell]
 		return replica.Verified && replica.Incarnation == cell.GetIncarnation() || cell.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE
 	})
+}
+
+func (o *storedObject) isGround(holder checkpoint.Peer) bool {
+	return ledger.IsGround(o.cells[holder.Name])
 }
 
 func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
@@ -145,6 +150,7 @@ func (s *dataRelay) openTree(ctx context.Context, kind checkpoint.TreeKind, find
 		// A random order spreads the load, and takes a retry away from a damaged copy.
 		holders := object.listPeers((*ledgerpb.Replica).GetVerified)
 		rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
+		holders = append(slices.DeleteFunc(slices.Clone(holders), func(holder checkpoint.Peer) bool { return !object.isGround(holder) }), slices.DeleteFunc(holders, object.isGround)...)
 		object.sortByLiveness(holders)
 		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
 		errs := []error{errors.New("no cell serves a verified copy")}

@@ -100,7 +100,7 @@ func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateI
 
 	holders := object.listInputHolders(request.Platform)
 	for _, holder := range holders {
-		source.Replicas = append(source.Replicas, &agentpb.InputHolder{Cell: holder.Name, Address: holder.Address})
+		source.Replicas = append(source.Replicas, &agentpb.InputHolder{Cell: holder.Name, Address: holder.Address, IsGround: object.isGround(holder)})
 	}
 	isRemote := len(holders) == 0 || object.cells[holders[0].Name].GetPlatform() != request.Platform
 	if input.SizeBytes >= minTrackedBytes && isRemote {
@@ -119,8 +119,17 @@ func newReplacedInputError(input *ledgerpb.Input) error {
 func (o *storedObject) listInputHolders(platform string) []checkpoint.Peer {
 	holders := o.listPeers((*ledgerpb.Replica).GetVerified)
 	rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
-	isRemote := func(holder checkpoint.Peer) bool { return o.cells[holder.Name].GetPlatform() != platform }
-	holders = append(slices.DeleteFunc(slices.Clone(holders), isRemote), slices.DeleteFunc(holders, func(holder checkpoint.Peer) bool { return !isRemote(holder) })...)
+	// A version with a copy on the ground may have been unable to cross a crosslink.
+	computeDistance := func(holder checkpoint.Peer) int {
+		switch {
+		case o.cells[holder.Name].GetPlatform() == platform:
+			return 0
+		case o.isGround(holder):
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(holders, func(a, b checkpoint.Peer) int { return computeDistance(a) - computeDistance(b) })
 	o.sortByLiveness(holders)
 	return holders
 }

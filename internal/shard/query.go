@@ -66,6 +66,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		if cell := state.Cell(kind.Cell); cell != nil {
 			addCellDetails(cell, result)
 			c.countDisconnectedCopies(result.Cells)
+			addPresentGaps(state, result)
 		}
 	case *shardpb.Query_CellRecord:
 		if cell := state.Cell(kind.CellRecord); cell != nil {
@@ -75,6 +76,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		result.GapStart, result.GapEnd, _ = state.GetNextGap(kind.Cells, result.Time)
 		listCells(state, kind.Cells, query.IncludeJobs, page, result)
 		c.countDisconnectedCopies(result.Cells)
+		addPresentGaps(state, result)
 	case *shardpb.Query_Object:
 		addObject(state, state.Object(kind.Object), result)
 	case *shardpb.Query_Artifact:

@@ -29,6 +29,8 @@ type session struct {
 	changed         wait.Signal
 	// backplaneKey authenticates the session's cells to the proxy.
 	backplaneKey []byte
+	// isGround is set for the stream of ground cells. Only its handler uses it.
+	isGround bool
 }
 
 func (s *session) queueReading(cellIndex int) {
@@ -88,11 +90,14 @@ func (s *Simulator) takeReadings(session *session) []*umbrav1.CellReading {
 }
 
 func (s *Simulator) applySenseRequest(ctx context.Context, session *session, request *umbrav1.SenseRequest) error {
-	attachedIndexes := make([]int, len(request.Attachments))
-	for i, attachment := range request.Attachments {
+	for _, attachment := range request.Attachments {
 		if err := s.config.AuthorizeCell(ctx, attachment.Cell); err != nil {
 			return err
 		}
+	}
+	s.removeGroundCells(session, request)
+	attachedIndexes := make([]int, len(request.Attachments))
+	for i, attachment := range request.Attachments {
 		var err error
 		if attachedIndexes[i], err = s.config.Fleet.ParseCellName(attachment.Cell); err != nil {
 			return status.Errorf(codes.InvalidArgument, "attachments[%d].cell: %v", i, err)

@@ -143,6 +143,10 @@ type Cell struct {
 	QuarantineReason string `protobuf:"bytes,40,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	// Describes a refused second process with the cell's credentials; empty if there is none.
 	DuplicateAgent string `protobuf:"bytes,41,opt,name=duplicate_agent,json=duplicateAgent,proto3" json:"duplicate_agent,omitempty"`
+	// The cell is on the ground. It stores copies, and runs no job.
+	Ground bool `protobuf:"varint,400,opt,name=ground,proto3" json:"ground,omitempty"`
+	// The planned or estimated gap that explains why the cell is unreachable. A watch omits it.
+	OutOfContact *Period `protobuf:"bytes,401,opt,name=out_of_contact,json=outOfContact,proto3" json:"out_of_contact,omitempty"`
 	// The limits in full sunlight.
 	RatedPowerWatts float64 `protobuf:"fixed64,90,opt,name=rated_power_watts,json=ratedPowerWatts,proto3" json:"rated_power_watts,omitempty"`
 	RatedHeatWatts  float64 `protobuf:"fixed64,91,opt,name=rated_heat_watts,json=ratedHeatWatts,proto3" json:"rated_heat_watts,omitempty"`
@@ -410,6 +414,20 @@ func (x *Cell) GetDuplicateAgent() string {
 		return x.DuplicateAgent
 	}
 	return ""
+}
+
+func (x *Cell) GetGround() bool {
+	if x != nil {
+		return x.Ground
+	}
+	return false
+}
+
+func (x *Cell) GetOutOfContact() *Period {
+	if x != nil {
+		return x.OutOfContact
+	}
+	return nil
 }
 
 func (x *Cell) GetRatedPowerWatts() float64 {
@@ -1389,7 +1407,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18umbra/v1/link_plan.proto\"\xb8\x0e\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18umbra/v1/link_plan.proto\"\x8a\x0f\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -1426,7 +1444,9 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"sensorLost\x12,\n" +
 	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\x12+\n" +
 	"\x11quarantine_reason\x18( \x01(\tR\x10quarantineReason\x12'\n" +
-	"\x0fduplicate_agent\x18) \x01(\tR\x0eduplicateAgent\x12*\n" +
+	"\x0fduplicate_agent\x18) \x01(\tR\x0eduplicateAgent\x12\x17\n" +
+	"\x06ground\x18\x90\x03 \x01(\bR\x06ground\x127\n" +
+	"\x0eout_of_contact\x18\x91\x03 \x01(\v2\x10.umbra.v1.PeriodR\foutOfContact\x12*\n" +
 	"\x11rated_power_watts\x18Z \x01(\x01R\x0fratedPowerWatts\x12(\n" +
 	"\x10rated_heat_watts\x18[ \x01(\x01R\x0eratedHeatWatts\x12\x1a\n" +
 	"\bdraining\x18\\ \x01(\bR\bdraining\x12\x1a\n" +
@@ -1548,49 +1568,51 @@ var file_umbra_v1_fleet_proto_goTypes = []any{
 	(*CancelMaintenanceRequest)(nil),    // 19: umbra.v1.CancelMaintenanceRequest
 	(*CancelMaintenanceResponse)(nil),   // 20: umbra.v1.CancelMaintenanceResponse
 	nil,                                 // 21: umbra.v1.Cell.LabelsEntry
-	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
-	(*SetLinkPlanRequest)(nil),          // 23: umbra.v1.SetLinkPlanRequest
-	(*ListLinkPlansRequest)(nil),        // 24: umbra.v1.ListLinkPlansRequest
-	(*SetLinkPlanResponse)(nil),         // 25: umbra.v1.SetLinkPlanResponse
-	(*ListLinkPlansResponse)(nil),       // 26: umbra.v1.ListLinkPlansResponse
+	(*Period)(nil),                      // 22: umbra.v1.Period
+	(*timestamppb.Timestamp)(nil),       // 23: google.protobuf.Timestamp
+	(*SetLinkPlanRequest)(nil),          // 24: umbra.v1.SetLinkPlanRequest
+	(*ListLinkPlansRequest)(nil),        // 25: umbra.v1.ListLinkPlansRequest
+	(*SetLinkPlanResponse)(nil),         // 26: umbra.v1.SetLinkPlanResponse
+	(*ListLinkPlansResponse)(nil),       // 27: umbra.v1.ListLinkPlansResponse
 }
 var file_umbra_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.Cell.state:type_name -> umbra.v1.CellState
 	3,  // 1: umbra.v1.Cell.timeline:type_name -> umbra.v1.TimelineStep
-	16, // 2: umbra.v1.Cell.maintenance_windows:type_name -> umbra.v1.MaintenanceWindow
-	21, // 3: umbra.v1.Cell.labels:type_name -> umbra.v1.Cell.LabelsEntry
-	2,  // 4: umbra.v1.Cell.devices:type_name -> umbra.v1.Devices
-	22, // 5: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
-	1,  // 6: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
-	1,  // 7: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
-	22, // 8: umbra.v1.MaintenanceWindow.start:type_name -> google.protobuf.Timestamp
-	22, // 9: umbra.v1.MaintenanceWindow.end:type_name -> google.protobuf.Timestamp
-	16, // 10: umbra.v1.ScheduleMaintenanceRequest.window:type_name -> umbra.v1.MaintenanceWindow
-	4,  // 11: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
-	6,  // 12: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
-	8,  // 13: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
-	10, // 14: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
-	12, // 15: umbra.v1.FleetService.CordonCell:input_type -> umbra.v1.CordonCellRequest
-	14, // 16: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
-	17, // 17: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
-	19, // 18: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
-	23, // 19: umbra.v1.FleetService.SetLinkPlan:input_type -> umbra.v1.SetLinkPlanRequest
-	24, // 20: umbra.v1.FleetService.ListLinkPlans:input_type -> umbra.v1.ListLinkPlansRequest
-	5,  // 21: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
-	7,  // 22: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
-	9,  // 23: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
-	11, // 24: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
-	13, // 25: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
-	15, // 26: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
-	18, // 27: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
-	20, // 28: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
-	25, // 29: umbra.v1.FleetService.SetLinkPlan:output_type -> umbra.v1.SetLinkPlanResponse
-	26, // 30: umbra.v1.FleetService.ListLinkPlans:output_type -> umbra.v1.ListLinkPlansResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	22, // 2: umbra.v1.Cell.out_of_contact:type_name -> umbra.v1.Period
+	16, // 3: umbra.v1.Cell.maintenance_windows:type_name -> umbra.v1.MaintenanceWindow
+	21, // 4: umbra.v1.Cell.labels:type_name -> umbra.v1.Cell.LabelsEntry
+	2,  // 5: umbra.v1.Cell.devices:type_name -> umbra.v1.Devices
+	23, // 6: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
+	1,  // 7: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
+	1,  // 8: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
+	23, // 9: umbra.v1.MaintenanceWindow.start:type_name -> google.protobuf.Timestamp
+	23, // 10: umbra.v1.MaintenanceWindow.end:type_name -> google.protobuf.Timestamp
+	16, // 11: umbra.v1.ScheduleMaintenanceRequest.window:type_name -> umbra.v1.MaintenanceWindow
+	4,  // 12: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
+	6,  // 13: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
+	8,  // 14: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
+	10, // 15: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
+	12, // 16: umbra.v1.FleetService.CordonCell:input_type -> umbra.v1.CordonCellRequest
+	14, // 17: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
+	17, // 18: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
+	19, // 19: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
+	24, // 20: umbra.v1.FleetService.SetLinkPlan:input_type -> umbra.v1.SetLinkPlanRequest
+	25, // 21: umbra.v1.FleetService.ListLinkPlans:input_type -> umbra.v1.ListLinkPlansRequest
+	5,  // 22: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
+	7,  // 23: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
+	9,  // 24: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
+	11, // 25: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
+	13, // 26: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
+	15, // 27: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
+	18, // 28: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
+	20, // 29: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
+	26, // 30: umbra.v1.FleetService.SetLinkPlan:output_type -> umbra.v1.SetLinkPlanResponse
+	27, // 31: umbra.v1.FleetService.ListLinkPlans:output_type -> umbra.v1.ListLinkPlansResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_fleet_proto_init() }

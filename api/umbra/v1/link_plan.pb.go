@@ -76,19 +76,74 @@ func (x *LinkStep) GetBitsPerSecond() int64 {
 	return 0
 }
 
+// Period is the time [start, end). end is absent if it is not known.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Period) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Period) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // LinkPlan has the planned rates of a platform's links. Before the first step of a list, and with an empty list, the link is up.
 type LinkPlan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	GroundLink    []*LinkStep            `protobuf:"bytes,2,rep,name=ground_link,json=groundLink,proto3" json:"ground_link,omitempty"`
-	Crosslink     []*LinkStep            `protobuf:"bytes,3,rep,name=crosslink,proto3" json:"crosslink,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Platform   string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	GroundLink []*LinkStep            `protobuf:"bytes,2,rep,name=ground_link,json=groundLink,proto3" json:"ground_link,omitempty"`
+	Crosslink  []*LinkStep            `protobuf:"bytes,3,rep,name=crosslink,proto3" json:"crosslink,omitempty"`
+	// The next gap of a ground link that has no steps, as its last contacts suggest. Absent unless those form a series.
+	EstimatedGap  *Period `protobuf:"bytes,4,opt,name=estimated_gap,json=estimatedGap,proto3" json:"estimated_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkPlan) Reset() {
 	*x = LinkPlan{}
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[1]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +155,7 @@ func (x *LinkPlan) String() string {
 func (*LinkPlan) ProtoMessage() {}
 
 func (x *LinkPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[1]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +168,7 @@ func (x *LinkPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPlan.ProtoReflect.Descriptor instead.
 func (*LinkPlan) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{1}
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkPlan) GetPlatform() string {
@@ -137,6 +192,13 @@ func (x *LinkPlan) GetCrosslink() []*LinkStep {
 	return nil
 }
 
+func (x *LinkPlan) GetEstimatedGap() *Period {
+	if x != nil {
+		return x.EstimatedGap
+	}
+	return nil
+}
+
 type SetLinkPlanRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
@@ -149,7 +211,7 @@ type SetLinkPlanRequest struct {
 
 func (x *SetLinkPlanRequest) Reset() {
 	*x = SetLinkPlanRequest{}
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[2]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +223,7 @@ func (x *SetLinkPlanRequest) String() string {
 func (*SetLinkPlanRequest) ProtoMessage() {}
 
 func (x *SetLinkPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[2]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +236,7 @@ func (x *SetLinkPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkPlanRequest.ProtoReflect.Descriptor instead.
 func (*SetLinkPlanRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{2}
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetLinkPlanRequest) GetPlatform() string {
@@ -206,7 +268,7 @@ type SetLinkPlanResponse struct {
 
 func (x *SetLinkPlanResponse) Reset() {
 	*x = SetLinkPlanResponse{}
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[3]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +280,7 @@ func (x *SetLinkPlanResponse) String() string {
 func (*SetLinkPlanResponse) ProtoMessage() {}
 
 func (x *SetLinkPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[3]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +293,7 @@ func (x *SetLinkPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkPlanResponse.ProtoReflect.Descriptor instead.
 func (*SetLinkPlanResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{4}
 }
 
 type ListLinkPlansRequest struct {
@@ -245,7 +307,7 @@ type ListLinkPlansRequest struct {
 
 func (x *ListLinkPlansRequest) Reset() {
 	*x = ListLinkPlansRequest{}
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[4]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +319,7 @@ func (x *ListLinkPlansRequest) String() string {
 func (*ListLinkPlansRequest) ProtoMessage() {}
 
 func (x *ListLinkPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[4]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +332,7 @@ func (x *ListLinkPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListLinkPlansRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListLinkPlansRequest) GetPlatform() string {
@@ -298,7 +360,7 @@ type ListLinkPlansResponse struct {
 
 func (x *ListLinkPlansResponse) Reset() {
 	*x = ListLinkPlansResponse{}
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[5]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +372,7 @@ func (x *ListLinkPlansResponse) String() string {
 func (*ListLinkPlansResponse) ProtoMessage() {}
 
 func (x *ListLinkPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_link_plan_proto_msgTypes[5]
+	mi := &file_umbra_v1_link_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +385,7 @@ func (x *ListLinkPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListLinkPlansResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_link_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListLinkPlansResponse) GetPlans() []*LinkPlan {
@@ -347,12 +409,16 @@ const file_umbra_v1_link_plan_proto_rawDesc = "" +
 	"\x18umbra/v1/link_plan.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"d\n" +
 	"\bLinkStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12&\n" +
-	"\x0fbits_per_second\x18\x02 \x01(\x03R\rbitsPerSecond\"\x8d\x01\n" +
+	"\x0fbits_per_second\x18\x02 \x01(\x03R\rbitsPerSecond\"h\n" +
+	"\x06Period\x120\n" +
+	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
+	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\xc4\x01\n" +
 	"\bLinkPlan\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x123\n" +
 	"\vground_link\x18\x02 \x03(\v2\x12.umbra.v1.LinkStepR\n" +
 	"groundLink\x120\n" +
-	"\tcrosslink\x18\x03 \x03(\v2\x12.umbra.v1.LinkStepR\tcrosslink\"\x97\x01\n" +
+	"\tcrosslink\x18\x03 \x03(\v2\x12.umbra.v1.LinkStepR\tcrosslink\x125\n" +
+	"\restimated_gap\x18\x04 \x01(\v2\x10.umbra.v1.PeriodR\festimatedGap\"\x97\x01\n" +
 	"\x12SetLinkPlanRequest\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x123\n" +
 	"\vground_link\x18\x02 \x03(\v2\x12.umbra.v1.LinkStepR\n" +
@@ -379,28 +445,32 @@ func file_umbra_v1_link_plan_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_link_plan_proto_rawDescData
 }
 
-var file_umbra_v1_link_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_umbra_v1_link_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_umbra_v1_link_plan_proto_goTypes = []any{
 	(*LinkStep)(nil),              // 0: umbra.v1.LinkStep
-	(*LinkPlan)(nil),              // 1: umbra.v1.LinkPlan
-	(*SetLinkPlanRequest)(nil),    // 2: umbra.v1.SetLinkPlanRequest
-	(*SetLinkPlanResponse)(nil),   // 3: umbra.v1.SetLinkPlanResponse
-	(*ListLinkPlansRequest)(nil),  // 4: umbra.v1.ListLinkPlansRequest
-	(*ListLinkPlansResponse)(nil), // 5: umbra.v1.ListLinkPlansResponse
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*Period)(nil),                // 1: umbra.v1.Period
+	(*LinkPlan)(nil),              // 2: umbra.v1.LinkPlan
+	(*SetLinkPlanRequest)(nil),    // 3: umbra.v1.SetLinkPlanRequest
+	(*SetLinkPlanResponse)(nil),   // 4: umbra.v1.SetLinkPlanResponse
+	(*ListLinkPlansRequest)(nil),  // 5: umbra.v1.ListLinkPlansRequest
+	(*ListLinkPlansResponse)(nil), // 6: umbra.v1.ListLinkPlansResponse
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_umbra_v1_link_plan_proto_depIdxs = []int32{
-	6, // 0: umbra.v1.LinkStep.start:type_name -> google.protobuf.Timestamp
-	0, // 1: umbra.v1.LinkPlan.ground_link:type_name -> umbra.v1.LinkStep
-	0, // 2: umbra.v1.LinkPlan.crosslink:type_name -> umbra.v1.LinkStep
-	0, // 3: umbra.v1.SetLinkPlanRequest.ground_link:type_name -> umbra.v1.LinkStep
-	0, // 4: umbra.v1.SetLinkPlanRequest.crosslink:type_name -> umbra.v1.LinkStep
-	1, // 5: umbra.v1.ListLinkPlansResponse.plans:type_name -> umbra.v1.LinkPlan
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 0: umbra.v1.LinkStep.start:type_name -> google.protobuf.Timestamp
+	7, // 1: umbra.v1.Period.start:type_name -> google.protobuf.Timestamp
+	7, // 2: umbra.v1.Period.end:type_name -> google.protobuf.Timestamp
+	0, // 3: umbra.v1.LinkPlan.ground_link:type_name -> umbra.v1.LinkStep
+	0, // 4: umbra.v1.LinkPlan.crosslink:type_name -> umbra.v1.LinkStep
+	1, // 5: umbra.v1.LinkPlan.estimated_gap:type_name -> umbra.v1.Period
+	0, // 6: umbra.v1.SetLinkPlanRequest.ground_link:type_name -> umbra.v1.LinkStep
+	0, // 7: umbra.v1.SetLinkPlanRequest.crosslink:type_name -> umbra.v1.LinkStep
+	2, // 8: umbra.v1.ListLinkPlansResponse.plans:type_name -> umbra.v1.LinkPlan
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_link_plan_proto_init() }
@@ -414,7 +484,7 @@ func file_umbra_v1_link_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_link_plan_proto_rawDesc), len(file_umbra_v1_link_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

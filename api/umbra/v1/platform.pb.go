@@ -9,7 +9,6 @@ package umbrav1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -31,7 +30,9 @@ type Platform struct {
 	// The present or next period, such as an eclipse, in which the forecast power is below 90% of its highest value.
 	NextLowPower *Period `protobuf:"bytes,4,opt,name=next_low_power,json=nextLowPower,proto3" json:"next_low_power,omitempty"`
 	// The present or next planned period without contact to the ground.
-	NextLinkGap   *Period `protobuf:"bytes,5,opt,name=next_link_gap,json=nextLinkGap,proto3" json:"next_link_gap,omitempty"`
+	NextLinkGap *Period `protobuf:"bytes,5,opt,name=next_link_gap,json=nextLinkGap,proto3" json:"next_link_gap,omitempty"`
+	// The platform is a site on the ground. Its cells only store copies, so it has no cell_classes.
+	Ground        bool `protobuf:"varint,400,opt,name=ground,proto3" json:"ground,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +102,13 @@ func (x *Platform) GetNextLinkGap() *Period {
 	return nil
 }
 
+func (x *Platform) GetGround() bool {
+	if x != nil {
+		return x.Ground
+	}
+	return false
+}
+
 // CellClass is the cells of a platform that have equal labels and devices.
 type CellClass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -162,59 +170,6 @@ func (x *CellClass) GetDevices() *Devices {
 	return nil
 }
 
-// Period is the time [start, end). end is absent if it is not known.
-type Period struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Period) Reset() {
-	*x = Period{}
-	mi := &file_umbra_v1_platform_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Period) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Period) ProtoMessage() {}
-
-func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_platform_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Period.ProtoReflect.Descriptor instead.
-func (*Period) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_platform_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Period) GetStart() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Period) GetEnd() *timestamppb.Timestamp {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 type ListPlatformsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most, and by default, 64.
@@ -226,7 +181,7 @@ type ListPlatformsRequest struct {
 
 func (x *ListPlatformsRequest) Reset() {
 	*x = ListPlatformsRequest{}
-	mi := &file_umbra_v1_platform_proto_msgTypes[3]
+	mi := &file_umbra_v1_platform_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +193,7 @@ func (x *ListPlatformsRequest) String() string {
 func (*ListPlatformsRequest) ProtoMessage() {}
 
 func (x *ListPlatformsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_platform_proto_msgTypes[3]
+	mi := &file_umbra_v1_platform_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +206,7 @@ func (x *ListPlatformsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlatformsRequest.ProtoReflect.Descriptor instead.
 func (*ListPlatformsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_platform_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_platform_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListPlatformsRequest) GetPageSize() int32 {
@@ -278,7 +233,7 @@ type ListPlatformsResponse struct {
 
 func (x *ListPlatformsResponse) Reset() {
 	*x = ListPlatformsResponse{}
-	mi := &file_umbra_v1_platform_proto_msgTypes[4]
+	mi := &file_umbra_v1_platform_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +245,7 @@ func (x *ListPlatformsResponse) String() string {
 func (*ListPlatformsResponse) ProtoMessage() {}
 
 func (x *ListPlatformsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_platform_proto_msgTypes[4]
+	mi := &file_umbra_v1_platform_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +258,7 @@ func (x *ListPlatformsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlatformsResponse.ProtoReflect.Descriptor instead.
 func (*ListPlatformsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_platform_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_platform_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListPlatformsResponse) GetPlatforms() []*Platform {
@@ -324,14 +279,15 @@ var File_umbra_v1_platform_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_platform_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/platform.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14umbra/v1/fleet.proto\"\xe3\x01\n" +
+	"\x17umbra/v1/platform.proto\x12\bumbra.v1\x1a\x14umbra/v1/fleet.proto\x1a\x18umbra/v1/link_plan.proto\"\xfc\x01\n" +
 	"\bPlatform\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\fcell_classes\x18\x02 \x03(\v2\x13.umbra.v1.CellClassR\vcellClasses\x12\x1d\n" +
 	"\n" +
 	"in_eclipse\x18\x03 \x01(\bR\tinEclipse\x126\n" +
 	"\x0enext_low_power\x18\x04 \x01(\v2\x10.umbra.v1.PeriodR\fnextLowPower\x124\n" +
-	"\rnext_link_gap\x18\x05 \x01(\v2\x10.umbra.v1.PeriodR\vnextLinkGap\"\xcb\x01\n" +
+	"\rnext_link_gap\x18\x05 \x01(\v2\x10.umbra.v1.PeriodR\vnextLinkGap\x12\x17\n" +
+	"\x06ground\x18\x90\x03 \x01(\bR\x06ground\"\xcb\x01\n" +
 	"\tCellClass\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x127\n" +
@@ -339,10 +295,7 @@ const file_umbra_v1_platform_proto_rawDesc = "" +
 	"\adevices\x18\x03 \x01(\v2\x11.umbra.v1.DevicesR\adevices\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
-	"\x06Period\x120\n" +
-	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
-	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\x14ListPlatformsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -365,33 +318,30 @@ func file_umbra_v1_platform_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_platform_proto_rawDescData
 }
 
-var file_umbra_v1_platform_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_umbra_v1_platform_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_umbra_v1_platform_proto_goTypes = []any{
 	(*Platform)(nil),              // 0: umbra.v1.Platform
 	(*CellClass)(nil),             // 1: umbra.v1.CellClass
-	(*Period)(nil),                // 2: umbra.v1.Period
-	(*ListPlatformsRequest)(nil),  // 3: umbra.v1.ListPlatformsRequest
-	(*ListPlatformsResponse)(nil), // 4: umbra.v1.ListPlatformsResponse
-	nil,                           // 5: umbra.v1.CellClass.LabelsEntry
+	(*ListPlatformsRequest)(nil),  // 2: umbra.v1.ListPlatformsRequest
+	(*ListPlatformsResponse)(nil), // 3: umbra.v1.ListPlatformsResponse
+	nil,                           // 4: umbra.v1.CellClass.LabelsEntry
+	(*Period)(nil),                // 5: umbra.v1.Period
 	(*Devices)(nil),               // 6: umbra.v1.Devices
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_umbra_v1_platform_proto_depIdxs = []int32{
 	1, // 0: umbra.v1.Platform.cell_classes:type_name -> umbra.v1.CellClass
-	2, // 1: umbra.v1.Platform.next_low_power:type_name -> umbra.v1.Period
-	2, // 2: umbra.v1.Platform.next_link_gap:type_name -> umbra.v1.Period
-	5, // 3: umbra.v1.CellClass.labels:type_name -> umbra.v1.CellClass.LabelsEntry
+	5, // 1: umbra.v1.Platform.next_low_power:type_name -> umbra.v1.Period
+	5, // 2: umbra.v1.Platform.next_link_gap:type_name -> umbra.v1.Period
+	4, // 3: umbra.v1.CellClass.labels:type_name -> umbra.v1.CellClass.LabelsEntry
 	6, // 4: umbra.v1.CellClass.devices:type_name -> umbra.v1.Devices
-	7, // 5: umbra.v1.Period.start:type_name -> google.protobuf.Timestamp
-	7, // 6: umbra.v1.Period.end:type_name -> google.protobuf.Timestamp
-	0, // 7: umbra.v1.ListPlatformsResponse.platforms:type_name -> umbra.v1.Platform
-	3, // 8: umbra.v1.PlatformService.ListPlatforms:input_type -> umbra.v1.ListPlatformsRequest
-	4, // 9: umbra.v1.PlatformService.ListPlatforms:output_type -> umbra.v1.ListPlatformsResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0, // 5: umbra.v1.ListPlatformsResponse.platforms:type_name -> umbra.v1.Platform
+	2, // 6: umbra.v1.PlatformService.ListPlatforms:input_type -> umbra.v1.ListPlatformsRequest
+	3, // 7: umbra.v1.PlatformService.ListPlatforms:output_type -> umbra.v1.ListPlatformsResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_platform_proto_init() }
@@ -400,13 +350,14 @@ func file_umbra_v1_platform_proto_init() {
 		return
 	}
 	file_umbra_v1_fleet_proto_init()
+	file_umbra_v1_link_plan_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_platform_proto_rawDesc), len(file_umbra_v1_platform_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -247,6 +247,7 @@ type InputHolder struct {
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Empty for a cell of the caller's shard.
 	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	IsGround      bool   `protobuf:"varint,400,opt,name=is_ground,json=isGround,proto3" json:"is_ground,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *InputHolder) GetAddress() string {
 	return ""
 }
 
+func (x *InputHolder) GetIsGround() bool {
+	if x != nil {
+		return x.IsGround
+	}
+	return false
+}
+
 var File_agent_agentpb_input_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_input_proto_rawDesc = "" +
@@ -318,10 +326,11 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\x06sha256\x18\x06 \x01(\tR\x06sha256\x120\n" +
 	"\x06caches\x18\a \x03(\v2\x18.umbra.agent.InputHolderR\x06caches\x124\n" +
 	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicasJ\x04\b\t\x10\n" +
-	"J\x04\b\x14\x10\x15\";\n" +
+	"J\x04\b\x14\x10\x15\"Y\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress2c\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround2c\n" +
 	"\fInputService\x12S\n" +
 	"\fLocateInputs\x12 .umbra.agent.LocateInputsRequest\x1a!.umbra.agent.LocateInputsResponseB8Z6github.com/kobalt-orbital/umbra/internal/agent/agentpbb\x06proto3"
 

@@ -258,7 +258,7 @@ func (pending *commit) isPartOfMove() bool {
 func (c *Cell) startReplication(j *job) {
 	pending, record := j.commit, c.findObject(j.id).getRecord()
 	chain := c.listChain(j, record)
-	if record == nil || pending.purpose != PurposeResult && j.handoff == nil && isAnyFetching(record, chain) {
+	if record == nil || pending.purpose != PurposeResult && j.handoff == nil && isAnyFetching(record, chain) || c.awaitsGroundLink(record, chain) {
 		return
 	}
 	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()
@@ -309,8 +309,8 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 	for _, name := range operation.Cells {
 		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {
 			c.reportFailedCell(j, name)
-			// The ledger would take a point without its partner's receipt, so the retry is made here.
-			if pending.isPartOfMove() || pending.level == levelPartner && j.retry.failureCount == 0 {
+			// The ledger would take a point without its partner's receipt, and out of contact nothing would refuse a result, so the retry is made here.
+			if pending.isPartOfMove() || pending.purpose == PurposeResult && !c.isSynchronized || pending.level == levelPartner && j.retry.failureCount == 0 {
 				pending.replicas = nil
 				j.retry.recordFailure(c.now)
 				return

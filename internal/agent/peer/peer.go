@@ -100,8 +100,8 @@ func readPreface(reader io.Reader) (Route, error) {
 // RelayPriority ranks a transfer that a server relays for a client with the repairs on a cell's link.
 var RelayPriority = ComputePriority(core.PurposeFetch, 0)
 
-// ComputePriority orders transfers by purpose, and then by move attempt.
-func ComputePriority(purpose core.Purpose, moveAttempt uint64) checkpoint.Priority {
-	const attemptBits = 56
-	return checkpoint.Priority(uint64(purpose)<<attemptBits | moveAttempt&(1<<attemptBits-1))
+// ComputePriority orders transfers by purpose, and then by order: a move's attempt, or a result's deadline.
+func ComputePriority(purpose core.Purpose, order uint64) checkpoint.Priority {
+	const orderBits = 56
+	return checkpoint.Priority(uint64(purpose)<<orderBits | order&(1<<orderBits-1))
 }

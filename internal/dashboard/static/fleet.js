@@ -1,6 +1,6 @@
 // The first screen: which cells are short of power or heat, which jobs that affects, and what a failure would cost.
 
-import { describeConditions, describeLimit, isShort, listCellsBySeverity } from "./conditions.js";
+import { describeConditions, describeLimit, getContactTime, isShort, listCellsBySeverity } from "./conditions.js";
 import { createCard, createElement, createHeading, createLink, createTable } from "./dom.js";
 import { createBadge, formatBudget, formatClock, formatCount, formatQuantity, formatWattHours } from "./format.js";
 import { createCellLink } from "./tasks.js";
@@ -23,12 +23,13 @@ function createRiskTile({ cells, platforms }) {
 
 export function createTotals(fleet) {
   const { time, cells, platforms } = fleet;
+  const outOfContactCount = cells.filter(getContactTime).length;
   const createBudgetTile = (label, reservedColumn, limitColumn) => {
     const reserved = sumColumn(cells, reservedColumn), limit = sumColumn(cells, limitColumn);
     return createTile(label, `${Math.round((100 * reserved) / (limit || 1))}%`, formatBudget(reserved, limit));
   };
   return [
-    createTile("Need attention", formatCount(listCellsBySeverity(cells).length), `of ${formatQuantity(cells.length, "cell")}, as of ${formatClock(time)}`),
+    createTile("Need attention", formatCount(listCellsBySeverity(cells).length), `of ${formatQuantity(cells.length, "cell")}, as of ${formatClock(time)}${outOfContactCount > 0 ? `; ${formatCount(outOfContactCount)} out of contact` : ""}`),
     createTile("Short of power or heat", formatCount(cells.filter(isShort).length), `${formatQuantity(platforms.filter(({ inEclipse }) => inEclipse).length, "platform")} in eclipse`),
     createTile("Throttled or suspended", formatCount(sumColumn(cells, "slowedJobCount")), `of ${formatQuantity(sumColumn(cells, "jobCount"), "job")}`),
     createRiskTile(fleet),

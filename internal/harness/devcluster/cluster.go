@@ -137,7 +137,7 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 			return fmt.Errorf("set the approval threshold: %w", err)
 		}
 	}
-	if err := c.waitForCells(ctx, operator, layout.Shape.Fleet.CountCells(), isConnected); err != nil {
+	if err := c.waitForCells(ctx, operator, layout.Shape.Fleet.CountCells()+layout.Shape.Fleet.GroundCells, isConnected); err != nil {
 		return err
 	}
 	return c.SaveConfig()
@@ -199,7 +199,7 @@ func (c *Cluster) startProcesses(isSelected func(*Process) bool) error {
 func hasLimits(cell *umbrav1.Cell) bool { return cell.PublisherIncarnation > 0 && !cell.TelemetryStale }
 
 func isConnected(cell *umbrav1.Cell) bool {
-	return hasLimits(cell) && cell.State != umbrav1.CellState_CELL_STATE_LOST && cell.State != umbrav1.CellState_CELL_STATE_UNREACHABLE
+	return (cell.Ground || hasLimits(cell)) && cell.State != umbrav1.CellState_CELL_STATE_LOST && cell.State != umbrav1.CellState_CELL_STATE_UNREACHABLE
 }
 
 func (c *Cluster) waitForCells(ctx context.Context, operator *client.Client, expectedCount int, isReady func(*umbrav1.Cell) bool) error {

@@ -146,6 +146,9 @@ func (l *layout) provision() error {
 	for index := range l.Shape.Fleet.Platforms {
 		options.Platforms = append(options.Platforms, scenario.FormatPlatformName(index))
 	}
+	for index := range l.Shape.Fleet.GroundCells {
+		options.Platforms = append(options.Platforms, scenario.FormatGroundPlatformName(index))
+	}
 	options.Nodes = []pki.Identity{{Role: pki.RoleHardware, Name: simulatorName}}
 	for _, cells := range l.Shape.groupCells() {
 		options.Nodes = append(options.Nodes, pki.Identity{Role: pki.RoleAgent, Name: cells[0], Cells: cells})
@@ -218,7 +221,12 @@ func (l *layout) addProcesses(config *client.Config, options Options) error {
 	}
 	simulatorAddress := l.getAddress(l.Shape.ServerCount)
 	for _, cells := range l.Shape.groupCells() {
-		flags := append([]string{"--hardware", simulatorAddress, "--listen", loopbackHost + ":0"}, options.AgentFlags...)
+		flags := []string{"--hardware", simulatorAddress, "--listen", loopbackHost + ":0"}
+		if l.Shape.Fleet.IsGroundCell(cells[0]) {
+			flags = append(flags, "--ground")
+		} else {
+			flags = append(flags, options.AgentFlags...)
+		}
 		addProcess(client.Process{Name: cells[0], Role: RoleAgent, Cells: cells}, flags...)
 	}
 	config.SimulatorEndpoint = "https://" + simulatorAddress

@@ -65,5 +65,8 @@ func (s Shape) groupCells() [][]string {
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], s.Fleet.FormatCellName(cellIndex))
 	}
+	for index := range s.Fleet.GroundCells {
+		groups = append(groups, []string{scenario.FormatGroundCellName(index)})
+	}
 	return groups
 }

@@ -137,13 +137,13 @@ func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list cells: %w", err)
 		}
-		if _, err := fleet.ParseCellName(cell.Name); err != nil {
+		if _, err := fleet.ParseCellName(cell.Name); err != nil && !fleet.IsGroundCell(cell.Name) {
 			return nil, fmt.Errorf("the cluster differs from the scenario's fleet: %w", err)
 		}
 		commits = append(commits, &umbrav1.Commit{Shard: cell.Shard, Time: now, Cells: []*umbrav1.Cell{cell}})
 	}
-	if len(commits) != fleet.CountCells() {
-		return nil, fmt.Errorf("the cluster has %d cells, but the scenario's fleet has %d", len(commits), fleet.CountCells())
+	if expectedCount := fleet.CountCells() + fleet.GroundCells; len(commits) != expectedCount {
+		return nil, fmt.Errorf("the cluster has %d cells, but the scenario's fleet has %d", len(commits), expectedCount)
 	}
 	for task, err := range r.Operator.ListTasks(ctx, nil) {
 		if err != nil {

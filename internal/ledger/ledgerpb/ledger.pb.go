@@ -3233,8 +3233,10 @@ type Object struct {
 	UnpackedBytes int64 `protobuf:"varint,150,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"`
 	// The architecture of an artifact that is an image, once unpacked_bytes is measured.
 	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One replica should be a ground cell, so that the result can be downloaded out of contact.
+	NeedsGroundCopy bool `protobuf:"varint,400,opt,name=needs_ground_copy,json=needsGroundCopy,proto3" json:"needs_ground_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -3393,6 +3395,13 @@ func (x *Object) GetImageArchitecture() string {
 	return ""
 }
 
+func (x *Object) GetNeedsGroundCopy() bool {
+	if x != nil {
+		return x.NeedsGroundCopy
+	}
+	return false
+}
+
 // UnsavedLogs names the only cell with the logs that an instance wrote after its last
 // checkpoint. The cell keeps them for as long as the object names it, as a replica or not.
 type UnsavedLogs struct {
@@ -3482,8 +3491,10 @@ type Replica struct {
 	HadCopy bool `protobuf:"varint,63,opt,name=had_copy,json=hadCopy,proto3" json:"had_copy,omitempty"`
 	// During a reconciliation: the result that the cell is to fetch from the other replicas before its inventory.
 	FetchingResult *Content `protobuf:"bytes,160,opt,name=fetching_result,json=fetchingResult,proto3" json:"fetching_result,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As Agent.is_ground of the cell.
+	IsGround      bool `protobuf:"varint,400,opt,name=is_ground,json=isGround,proto3" json:"is_ground,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -3591,6 +3602,13 @@ func (x *Replica) GetFetchingResult() *Content {
 		return x.FetchingResult
 	}
 	return nil
+}
+
+func (x *Replica) GetIsGround() bool {
+	if x != nil {
+		return x.IsGround
+	}
+	return false
 }
 
 // Cell is the state of one compute cell.
@@ -3980,7 +3998,9 @@ type Agent struct {
 	OverheadHeat  int64    `protobuf:"varint,221,opt,name=overhead_heat,json=overheadHeat,proto3" json:"overhead_heat,omitempty"`
 	Labels        []*Label `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty"`
 	// Nil for a cell without devices.
-	Devices       *Devices `protobuf:"bytes,521,opt,name=devices,proto3" json:"devices,omitempty"`
+	Devices *Devices `protobuf:"bytes,521,opt,name=devices,proto3" json:"devices,omitempty"`
+	// The cell is on the ground. It stores copies, and runs no job.
+	IsGround      bool `protobuf:"varint,400,opt,name=is_ground,json=isGround,proto3" json:"is_ground,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4111,6 +4131,13 @@ func (x *Agent) GetDevices() *Devices {
 		return x.Devices
 	}
 	return nil
+}
+
+func (x *Agent) GetIsGround() bool {
+	if x != nil {
+		return x.IsGround
+	}
+	return false
 }
 
 // Telemetry is the last publication for a cell, without its forecast.
@@ -5250,7 +5277,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
 	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
-	"deviceMask\"\x97\x05\n" +
+	"deviceMask\"\xc4\x05\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -5273,11 +5300,12 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"keepsState\x12!\n" +
 	"\fis_directory\x18Z \x01(\bR\visDirectory\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
-	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\"Y\n" +
+	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\x12+\n" +
+	"\x11needs_ground_copy\x18\x90\x03 \x01(\bR\x0fneedsGroundCopy\"Y\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x8f\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xad\x03\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -5290,7 +5318,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
 	"\bhad_copy\x18? \x01(\bR\ahadCopy\x12?\n" +
-	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\"\xc4\x06\n" +
+	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\x12\x1c\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\"\xc4\x06\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -5326,7 +5355,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xa5\x04\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc3\x04\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -5342,7 +5371,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eoverhead_power\x18\xdc\x01 \x01(\x03R\roverheadPower\x12$\n" +
 	"\roverhead_heat\x18\xdd\x01 \x01(\x03R\foverheadHeat\x12,\n" +
 	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x120\n" +
-	"\adevices\x18\x89\x04 \x01(\v2\x15.umbra.ledger.DevicesR\adevicesJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
+	"\adevices\x18\x89\x04 \x01(\v2\x15.umbra.ledger.DevicesR\adevices\x12\x1c\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGroundJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -27,10 +27,12 @@ type LinkPlan struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
 	// Both lists are in ascending order of start.
-	GroundLink    []*LinkStep `protobuf:"bytes,2,rep,name=ground_link,json=groundLink,proto3" json:"ground_link,omitempty"`
-	Crosslink     []*LinkStep `protobuf:"bytes,3,rep,name=crosslink,proto3" json:"crosslink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroundLink []*LinkStep `protobuf:"bytes,2,rep,name=ground_link,json=groundLink,proto3" json:"ground_link,omitempty"`
+	Crosslink  []*LinkStep `protobuf:"bytes,3,rep,name=crosslink,proto3" json:"crosslink,omitempty"`
+	// The leader has derived ground_link from the platform's last contacts.
+	IsGroundLinkEstimated bool `protobuf:"varint,4,opt,name=is_ground_link_estimated,json=isGroundLinkEstimated,proto3" json:"is_ground_link_estimated,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LinkPlan) Reset() {
@@ -82,6 +84,13 @@ func (x *LinkPlan) GetCrosslink() []*LinkStep {
 		return x.Crosslink
 	}
 	return nil
+}
+
+func (x *LinkPlan) GetIsGroundLinkEstimated() bool {
+	if x != nil {
+		return x.IsGroundLinkEstimated
+	}
+	return false
 }
 
 // LinkStep holds from start until the next step, and the last one indefinitely. A rate of 0 is a gap.
@@ -141,12 +150,13 @@ var File_ledger_ledgerpb_link_plan_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_link_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x1fledger/ledgerpb/link_plan.proto\x12\fumbra.ledger\"\x95\x01\n" +
+	"\x1fledger/ledgerpb/link_plan.proto\x12\fumbra.ledger\"\xce\x01\n" +
 	"\bLinkPlan\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x127\n" +
 	"\vground_link\x18\x02 \x03(\v2\x16.umbra.ledger.LinkStepR\n" +
 	"groundLink\x124\n" +
-	"\tcrosslink\x18\x03 \x03(\v2\x16.umbra.ledger.LinkStepR\tcrosslink\"H\n" +
+	"\tcrosslink\x18\x03 \x03(\v2\x16.umbra.ledger.LinkStepR\tcrosslink\x127\n" +
+	"\x18is_ground_link_estimated\x18\x04 \x01(\bR\x15isGroundLinkEstimated\"H\n" +
 	"\bLinkStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12&\n" +
 	"\x0fbits_per_second\x18\x02 \x01(\x03R\rbitsPerSecondB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

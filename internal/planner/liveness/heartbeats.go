@@ -63,8 +63,9 @@ func (m *Monitor) scanLiveness(now int64) {
 				m.livenessQueue.Push(cell.Name)
 			}
 		}
-		link.isReachable = slices.ContainsFunc(platform.Cells, func(cell *ledger.Cell) bool { return m.isResponsive(now, cell) })
-		if link.isReachable {
+		responsiveIndex := slices.IndexFunc(platform.Cells, func(cell *ledger.Cell) bool { return m.isResponsive(now, cell) })
+		if link.isReachable = responsiveIndex >= 0; link.isReachable {
+			m.observeContact(now, platform, platform.Cells[responsiveIndex])
 			reconnectingCount += unreachableCount - earlierCount
 			delete(m.silences, platform.Name)
 			m.storeAllowance(now, platform)

@@ -47,6 +47,10 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 			record.Name, record.Platform, registration.Platform)
 	}
+	if other := m.findCellOfOtherKind(registration); other != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q has ground=%t, but cell %q of platform %q is registered with ground=%t",
+			record.Name, registration.Agent.GetIsGround(), other.Name, record.Platform, ledger.IsGround(other.Record))
+	}
 	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {
 		return m.refuseDuplicate(now, cell, registration.Agent)
 	}
@@ -82,6 +86,16 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 		transaction.Tasks = m.restartLostInstances(now, cell, registration)
 	}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+// findCellOfOtherKind returns a cell of the registration's platform that is on the ground although the new one is not, or the reverse.
+func (m *Monitor) findCellOfOtherKind(registration *ledgerpb.Registration) *ledger.Cell {
+	for _, cell := range m.replicas.ListCellsOn(registration.Platform) {
+		if cell.Record.Agent != nil && ledger.IsGround(cell.Record) != registration.Agent.GetIsGround() {
+			return cell
+		}
+	}
+	return nil
 }
 
 // newCellRecord returns the record of a cell that does not exist. A retired one gets its last publication if

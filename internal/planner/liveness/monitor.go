@@ -30,6 +30,7 @@ type Monitor struct {
 	heartbeats            map[string]int64
 	cellLinks             map[string]cellLink
 	silences              map[string]platformSilence
+	contacts              map[string]*contactHistory
 	leaderSince, lastScan int64
 	// laggedAt is the time of the last RecordLeaderLag, or 0.
 	laggedAt     int64
@@ -51,7 +52,7 @@ type groundLink struct {
 // NewMonitor returns a monitor that has observed no record.
 func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecycle.Placer, replicas *replication.Manager) *Monitor {
 	return &Monitor{
-		state: state, committer: committer, placer: placer, replicas: replicas, silences: map[string]platformSilence{},
+		state: state, committer: committer, placer: placer, replicas: replicas, silences: map[string]platformSilence{}, contacts: map[string]*contactHistory{},
 		health: cellHealth{series: map[seriesKey]failureSeries{}}, duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
 		links: map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
 	}
@@ -81,6 +82,7 @@ func (m *Monitor) BecomeLeader(now int64) {
 	clear(m.cellLinks)
 	m.loadAllowances()
 	clear(m.silences)
+	clear(m.contacts)
 	clear(m.health.series)
 	clear(m.duplicates.refusals)
 	clear(m.recoveries)

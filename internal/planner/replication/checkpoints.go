@@ -191,6 +191,7 @@ func (m *Manager) retireObject(now int64, object *ledgerpb.Object, task *ledgerp
 		return
 	}
 	isUnfinishedWork := task.Status == ledgerpb.Status_STATUS_FAILED || task.Status == ledgerpb.Status_STATUS_REJECTED
+	object.NeedsGroundCopy = m.groundCellCount > 0 && m.consumerCounts[task.Id] == 0 && len(object.Content.ResultTree) > 0
 	object.KeepsState = task.Spec.Exec != nil && isUnfinishedWork
 	if object.KeepsState {
 		object.ReservedBytes = lifecycle.GetContentBytes(object.Content)

@@ -35,7 +35,7 @@ func (d *Platform) IsIsolated(now int64) bool {
 // recordLinkFailure counts a failed copy between the named cells against the crosslinks that it needs, unless one is known to be down.
 func (m *Manager) recordLinkFailure(now int64, senderCell, receiverCell string) {
 	sender, receiver := m.FindPlatformOf(senderCell), m.FindPlatformOf(receiverCell)
-	if sender == nil || receiver == nil || sender == receiver {
+	if sender == nil || receiver == nil || sender == receiver || sender.IsGround() || receiver.IsGround() {
 		return
 	}
 	if sender.IsIsolated(now) || !receiver.IsIsolated(now) {
@@ -50,7 +50,7 @@ func (m *Manager) recordLinkFailure(now int64, senderCell, receiverCell string) 
 func (m *Manager) recordLinkSuccess(holders []string) {
 	first := m.FindPlatformOf(holders[0])
 	for _, name := range holders[1:] {
-		if platform := m.FindPlatformOf(name); platform != first {
+		if platform := m.FindPlatformOf(name); platform != first && !ledger.IsGround(m.state.Cell(name).Record) && !ledger.IsGround(m.state.Cell(holders[0]).Record) {
 			platform.crosslink, first.crosslink = crosslinkHealth{}, crosslinkHealth{}
 		}
 	}
@@ -67,10 +67,17 @@ func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *led
 	if contact := ledger.FindNextContact(cell.GetLinkPlan().GetCrosslink(), now); !fetchesData && now < contact && contact < task.Spec.Deadline {
 		return false // Its result waits for the planned contact.
 	}
-	holdsPoint := len(ledger.GetPoints(task)) > 0 &&
-		slices.ContainsFunc(ledger.GetResumePoint(task).Holders, func(name string) bool { return m.FindPlatformOf(name) == platform })
-	return !holdsPoint && slices.ContainsFunc(m.platforms, func(other *Platform) bool {
-		return !other.IsIsolated(now) && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
+	isInReach := func(name string) bool {
+		holder := m.FindPlatformOf(name)
+		return holder == platform || holder != nil && holder.IsGround()
+	}
+	resumePoint := ledger.GetResumePoint(task)
+	holdsPoint := slices.ContainsFunc(resumePoint.GetHolders(), isInReach)
+	if holdsPoint && len(ledger.GetPoints(task)) > 0 || (holdsPoint || !ledger.HasData(resumePoint.GetContent())) && m.hasUsableGroundCell(now) {
+		return false
+	}
+	return slices.ContainsFunc(m.platforms, func(other *Platform) bool {
+		return !other.IsIsolated(now) && !other.IsGround() && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
 	})
 }
 

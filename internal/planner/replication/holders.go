@@ -94,7 +94,7 @@ func (m *Manager) DesignateReplica(object *ledgerpb.Object, cell *ledgerpb.Cell)
 		replica.Verified, replica.Fetching = false, false
 		replica.Point, replica.FetchingPoint = nil, nil
 	}
-	replica.Retiring = false
+	replica.Retiring, replica.IsGround = false, ledger.IsGround(cell)
 	return replica
 }
 
@@ -112,7 +112,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	firstIndex := m.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
-		cost := m.computePlatformCost(now, platform, task, holders)
+		cost := m.computePlatformCost(now, platform, task, holders) + m.computeGroundCost(now, platform, holders)
 		if best != nil && cost >= bestCost {
 			continue
 		}
@@ -162,11 +162,12 @@ func (m *Manager) chooseFirstPlatform(hash uint64, holders []string) uint64 {
 const (
 	costSuboptimalPlatform = 1 << iota
 	costEvacuatingPlatform
+	costGroundLink
 	// costPenalized counts for each millisecond of penalty that is left. When every cell has
 	// one, they are thus tried in turn, and a faulty cell cannot keep out one that was blamed with it.
 	costPenalized
 	costIsolatedPlatform = costPenalized * (penaltyDuration + 2)
-	costNoDiversity      = 2 * costIsolatedPlatform
+	costNoDiversity      = 3 * costIsolatedPlatform
 )
 
 func (m *Manager) computePlatformCost(now int64, platform *Platform, task *ledgerpb.Task, holders []string) int {

@@ -38,6 +38,7 @@ type Manager struct {
 	// requiredCopies and requiredPlatforms are what the objects were last planned for.
 	requiredCopies, requiredPlatforms int
 	moveCount, evacuatingCellCount    int
+	groundCellCount                   int
 	// artifactUsage sums each tenant's artifacts.
 	artifactUsage  map[string]artifactUsage
 	inputLocations inputLocations
@@ -84,6 +85,12 @@ func (m *Manager) Observe(change *ledger.Change) {
 func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 	if ledger.MustMoveJobs(old) {
 		m.evacuatingCellCount--
+	}
+	if ledger.IsGround(old) {
+		m.groundCellCount--
+	}
+	if ledger.IsGround(cell) {
+		m.groundCellCount++
 	}
 	if cell == nil {
 		m.platforms.removeCell(old)

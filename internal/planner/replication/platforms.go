@@ -86,3 +86,11 @@ func (m *Manager) FindPlatformOf(cellName string) *Platform {
 
 // ListPlatforms returns the platforms in order of name. The caller does not modify the slice.
 func (m *Manager) ListPlatforms() []*Platform { return m.platforms }
+
+// ListCellsOn returns the cells of the named platform, in order of name. The caller does not modify the slice.
+func (m *Manager) ListCellsOn(name string) []*ledger.Cell {
+	if platform := m.platforms.find(name); platform != nil {
+		return platform.Cells
+	}
+	return nil
+}

@@ -198,7 +198,7 @@ func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
 		}
 		holders = append(holders, replica.Cell)
 	}
-	return !hasObsoleteState(object) && len(holders) <= ledger.RequiredCopies && m.state.AreSufficientHolders(holders, "")
+	return !hasObsoleteState(object) && !m.lacksGroundReplica(object, object.Replicas) && len(holders) <= ledger.RequiredCopies && m.state.AreSufficientHolders(holders, "")
 }
 
 // PlanReplicas updates the replicas of object, a mutable record, for task, which
@@ -224,6 +224,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	if task.GetMove() == nil {
 		m.reactivateReplicas(now, object, task)
 		m.choosePartner(now, object, task)
+		m.addGroundReplica(now, object)
 		m.addMissingReplicas(now, object, task, ownCell)
 		m.releaseSurplusReplicas(object, task, ownCell)
 	} else {
@@ -245,7 +246,9 @@ func (m *Manager) sortReplicas(object *ledgerpb.Object, ownCell string) {
 		}
 		return ""
 	}
-	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
+	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int {
+		return cmp.Or(cmp.Compare(m.rankForGroundLink(object, a), m.rankForGroundLink(object, b)), cmp.Compare(getSortKey(a), getSortKey(b)))
+	})
 }
 
 // isDeferredForMoves reports whether the object's repair waits for an evacuation. A
@@ -273,7 +276,13 @@ func (m *Manager) addMissingReplicas(now int64, object *ledgerpb.Object, task *l
 	for !m.areSufficientHolders(holders, task) {
 		counted := m.selectCountedHolders(holders, task)
 		cell := m.ChooseHolder(now, object, task, counted)
-		if cell == nil || !m.isUsefulPlatform(counted, m.FindPlatformOf(cell.Name)) {
+		if cell != nil && !m.isUsefulPlatform(counted, m.FindPlatformOf(cell.Name)) {
+			cell = nil
+		}
+		if ownCell != "" && (cell == nil || len(counted) > 1 && !m.hasRemoteHolder(task, append(counted[:len(counted):len(counted)], cell.Name))) {
+			cell = cmp.Or(m.chooseSilentHolder(now, object, task, counted), cell)
+		}
+		if cell == nil {
 			return
 		}
 		m.DesignateReplica(object, cell.Record)
@@ -304,6 +313,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		})
 		isSurplus := m.areSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(others) && m.hasSpareCopy(object, replica))
+		isSurplus = isSurplus && (!replica.IsGround || !m.lacksGroundReplica(object, others))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && replica.Cell != ledger.GetPartner(task) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
@@ -398,16 +408,18 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cells %q and %q are not both replicas of object %d",
 			cellName, report.FailedCell, report.ObjectId)
 	}
-	if report.FailedCell != "" {
+	// A cell on a silent platform may not know yet that it is a replica.
+	if report.FailedCell != "" && !m.FindPlatformOf(report.FailedCell).isSilent() {
 		m.PenalizeCell(now, report.FailedCell)
 		m.recordLinkFailure(now, cellName, report.FailedCell)
 	}
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell))
+		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell)) ||
+			m.needsGroundDetour(now, task, replica)
 		// A partner may have the job, unless the task's own cell is the one that waits.
 		mayHaveJob := replica.Cell == ledger.GetPartner(task) && cellName != task.Cell
-		if isFailed && !isInUse(task, replica) && !mayHaveJob {
+		if isFailed && !isInUse(task, replica) && !mayHaveJob && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) {
 			replica.Retiring, replica.Fetching = true, false
 		}
 	}

@@ -32,6 +32,7 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		HeatLimitWatts:       toWatts(limit.GetHeat()),
 		RatedPowerWatts:      toWatts(telemetry.GetRatedPower()),
 		RatedHeatWatts:       toWatts(telemetry.GetRatedHeat()),
+		Ground:               ledger.IsGround(cell),
 		Draining:             cell.Draining,
 		Cordoned:             cell.Cordoned,
 		MaintenanceWindows:   windows,
@@ -81,6 +82,7 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, page *shardpb.Que
 	cell.MissingCopyCount = summary.MissingCopyCount
 	// During a reconciliation, the cell may hold versions that CopyCount lacks.
 	cell.SafeToSwitchOff = cell.Draining && !page.Reconciling && cell.JobCount+cell.CopyCount+cell.MoveCount == 0
+	cell.OutOfContact = toAPIGap(summary.GapStart, summary.GapEnd)
 	cell.SlowedJobCount = summary.SlowedJobCount
 	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
 	cell.PlatformRiskWattHours = float64(summary.PlatformRiskWork) / microjoulesPerWattHour

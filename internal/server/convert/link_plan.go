@@ -40,7 +40,11 @@ func (c *Checker) convertLinkSteps(field string, steps []*umbrav1.LinkStep) (con
 
 // ToAPILinkPlan converts the plan of platform, which may be nil.
 func ToAPILinkPlan(platform string, plan *ledgerpb.LinkPlan) *umbrav1.LinkPlan {
-	return &umbrav1.LinkPlan{Platform: platform, GroundLink: toAPILinkSteps(plan.GetGroundLink()), Crosslink: toAPILinkSteps(plan.GetCrosslink())}
+	converted := &umbrav1.LinkPlan{Platform: platform, GroundLink: toAPILinkSteps(plan.GetGroundLink()), Crosslink: toAPILinkSteps(plan.GetCrosslink())}
+	if steps := converted.GroundLink; plan.GetIsGroundLinkEstimated() {
+		converted.GroundLink, converted.EstimatedGap = nil, &umbrav1.Period{Start: steps[0].Start, End: steps[1].Start}
+	}
+	return converted
 }
 
 func toAPILinkSteps(steps []*ledgerpb.LinkStep) (converted []*umbrav1.LinkStep) {
@@ -48,6 +52,17 @@ func toAPILinkSteps(steps []*ledgerpb.LinkStep) (converted []*umbrav1.LinkStep) 
 		converted = append(converted, &umbrav1.LinkStep{Start: ToTimestamp(step.Start), BitsPerSecond: step.BitsPerSecond})
 	}
 	return converted
+}
+
+// toAPIGap returns nil if end is 0.
+func toAPIGap(start, end int64) *umbrav1.Period {
+	switch end {
+	case 0:
+		return nil
+	case timeline.Forever:
+		return &umbrav1.Period{Start: ToTimestamp(start)}
+	}
+	return &umbrav1.Period{Start: ToTimestamp(start), End: ToTimestamp(end)}
 }
 
 // DescribeContact returns what plan, which may be nil, adds to the reason of a task on a silent platform.
@@ -61,6 +76,9 @@ func DescribeContact(plan *ledgerpb.LinkPlan, task *ledgerpb.Task, now int64) st
 		return "; its link plan has no further contact"
 	}
 	text := "; the platform is out of contact until " + formatTime(contactAt)
+	if plan.IsGroundLinkEstimated {
+		text += " by an estimate from its last contacts"
+	}
 	if resultAt := ledger.FindNextContact(plan.GroundLink, max(now, task.Decision.GetWindowEnd())); resultAt != timeline.Forever {
 		text += ", and the result is expected from " + formatTime(resultAt)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // lowPowerPercent of the highest forecast power separates an eclipse or a cut from the variation in sunlight.
@@ -18,19 +17,13 @@ const lowPowerPercent = 90
 
 // ToAPIPlatform summarizes the cells of a platform as of page, the last one that listed them.
 func ToAPIPlatform(name string, cells []*ledgerpb.Cell, page *shardpb.QueryResult) *umbrav1.Platform {
-	platform, now := &umbrav1.Platform{Name: name}, page.Time
-	if page.GapEnd != 0 {
-		platform.NextLinkGap = &umbrav1.Period{Start: ToTimestamp(page.GapStart)}
-		if page.GapEnd != timeline.Forever {
-			platform.NextLinkGap.End = ToTimestamp(page.GapEnd)
-		}
-	}
+	platform, now := &umbrav1.Platform{Name: name, NextLinkGap: toAPIGap(page.GapStart, page.GapEnd)}, page.Time
 	for _, cell := range cells {
 		platform.InEclipse = platform.InEclipse || cell.Telemetry.GetInEclipse()
 		if period := findLowPowerPeriod(cell.Limits, now); period != nil && (platform.NextLowPower == nil || period.Start.AsTime().Before(platform.NextLowPower.Start.AsTime())) {
 			platform.NextLowPower = period
 		}
-		if cell.Agent == nil {
+		if platform.Ground = platform.Ground || ledger.IsGround(cell); cell.Agent == nil || platform.Ground {
 			continue
 		}
 		labels, devices := ledger.ToLabelMap(cell.Agent.Labels), toAPIDevices(cell.Agent.Devices)

@@ -886,8 +886,11 @@ type CellSummary struct {
 	CellRiskWork     int64  `protobuf:"varint,91,opt,name=cell_risk_work,json=cellRiskWork,proto3" json:"cell_risk_work,omitempty"`
 	PlatformRiskWork int64  `protobuf:"varint,92,opt,name=platform_risk_work,json=platformRiskWork,proto3" json:"platform_risk_work,omitempty"`
 	ReservedDevices  int64  `protobuf:"varint,520,opt,name=reserved_devices,json=reservedDevices,proto3" json:"reserved_devices,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The planned gap in which the cell is silent, or 0.
+	GapStart      int64 `protobuf:"varint,400,opt,name=gap_start,json=gapStart,proto3" json:"gap_start,omitempty"`
+	GapEnd        int64 `protobuf:"varint,401,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellSummary) Reset() {
@@ -1000,6 +1003,20 @@ func (x *CellSummary) GetPlatformRiskWork() int64 {
 func (x *CellSummary) GetReservedDevices() int64 {
 	if x != nil {
 		return x.ReservedDevices
+	}
+	return 0
+}
+
+func (x *CellSummary) GetGapStart() int64 {
+	if x != nil {
+		return x.GapStart
+	}
+	return 0
+}
+
+func (x *CellSummary) GetGapEnd() int64 {
+	if x != nil {
+		return x.GapEnd
 	}
 	return 0
 }
@@ -1296,7 +1313,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTime\x12;\n" +
 	"\fcell_classes\x18\x88\x04 \x03(\v2\x17.umbra.ledger.CellClassR\vcellClasses\x12\x1c\n" +
 	"\tgap_start\x18\x89\x04 \x01(\x03R\bgapStart\x12\x18\n" +
-	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xfb\x03\n" +
+	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xb3\x04\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1310,7 +1327,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x10slowed_job_count\x18Z \x01(\rR\x0eslowedJobCount\x12$\n" +
 	"\x0ecell_risk_work\x18[ \x01(\x03R\fcellRiskWork\x12,\n" +
 	"\x12platform_risk_work\x18\\ \x01(\x03R\x10platformRiskWork\x12*\n" +
-	"\x10reserved_devices\x18\x88\x04 \x01(\x03R\x0freservedDevices\"\xb0\x01\n" +
+	"\x10reserved_devices\x18\x88\x04 \x01(\x03R\x0freservedDevices\x12\x1c\n" +
+	"\tgap_start\x18\x90\x03 \x01(\x03R\bgapStart\x12\x18\n" +
+	"\agap_end\x18\x91\x03 \x01(\x03R\x06gapEnd\"\xb0\x01\n" +
 	"\fTimelineStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vpower_limit\x18\x02 \x01(\x03R\n" +

@@ -1109,6 +1109,20 @@ func (m *CellSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.GapEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapEnd))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.GapStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapStart))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PlatformRiskWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlatformRiskWork))
 		i--
@@ -1973,6 +1987,12 @@ func (m *CellSummary) SizeVT() (n int) {
 	}
 	if m.PlatformRiskWork != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlatformRiskWork))
+	}
+	if m.GapStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapStart))
+	}
+	if m.GapEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapEnd))
 	}
 	if m.ReservedDevices != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedDevices))
@@ -4379,6 +4399,44 @@ func (m *CellSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlatformRiskWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapStart", wireType)
+			}
+			m.GapStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapEnd", wireType)
+			}
+			m.GapEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapEnd |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,13 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// awaitsGroundLink reports whether chain has a ground cell, which this cell cannot reach without a session.
+func (c *Cell) awaitsGroundLink(record *ledgerpb.Object, chain []string) bool {
+	return !c.isSynchronized && slices.ContainsFunc(chain, func(name string) bool { return ledger.FindReplica(record, name).GetIsGround() })
+}
