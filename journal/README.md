@@ -63,6 +63,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Which of the heap's tuning pays | [heap-tuning](heap-tuning.md) | `server/gctune` | Current |
 | Prefetching, arenas and the serial loop | [serial-loop](serial-loop.md) | `shard` | Current |
 | Writing the store at 100,000 decisions a second | [store-writes](store-writes.md) | `store` | Current |
+| Indexes for filtered lists, and totals without reading jobs | [list-indexes](list-indexes.md) | `store`, `ledger` | Current |
 
 ## Servers and clients
 

@@ -39,6 +39,8 @@ type Cell struct {
 	state    *State
 	capacity timeline.Load
 	leases   leaseLayer
+	// jobSamples has one element for each instance of minSampledDuration or more, in order of id.
+	jobSamples []jobSample
 	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and HasJobExited hold.
 	evictedCount, endedCount int
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
@@ -178,6 +180,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 		c.leases.countTask(task, sign)
+		c.sampleJob(task, sign)
 	}
 	if HasJobExited(task) {
 		c.endedCount += int(sign)

@@ -40,6 +40,7 @@ func runRandomCommands(t *testing.T, seed uint64) *testShard {
 		}
 		s.settle()
 		s.checkDeferrals()
+		s.checkJobTotals()
 		s.checkReasons()
 		s.checkPowerQuotas(heldPowers)
 		if actual, expected := describeIndexes(s.planner), describeIndexes(New(s.state)); actual != expected {

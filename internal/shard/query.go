@@ -178,8 +178,8 @@ func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
 	for task := range cell.Tasks() {
 		// The specs of one cell can exceed a message.
 		result.Tasks = append(result.Tasks, ledger.ReplaceSpec(task, &ledgerpb.Spec{}))
-		addJob(result.Cells[0], task, result.Time)
 	}
+	addJobTotals(result.Cells[0], cell, result.Time)
 	for object := range cell.Objects() {
 		result.Objects = append(result.Objects, object)
 	}
@@ -187,7 +187,7 @@ func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
 
 // listCells adds one page of cells. The token is the name of the first.
 func listCells(state *ledger.State, platform string, includesJobs bool, page store.Page, result *shardpb.QueryResult) {
-	// A page reads about this many tasks, which holds the loop for a millisecond or two.
+	// A page reads at most about this many tasks, which holds the loop for a millisecond or two.
 	const maxPageTasks = 2000
 	taskCount := 0
 	for cell := range state.Cells(string(page.Token)) {
@@ -200,10 +200,7 @@ func listCells(state *ledger.State, platform string, includesJobs bool, page sto
 		}
 		summary := summarizeCell(cell, result.Time, 1)
 		if includesJobs {
-			taskCount += cell.TaskCount()
-			for task := range state.PeekCellTasks(cell) {
-				addJob(summary, task, result.Time)
-			}
+			taskCount += addJobTotals(summary, cell, result.Time)
 		}
 		result.Cells = append(result.Cells, summary)
 	}
@@ -219,17 +216,11 @@ func (c *Core) countDisconnectedCopies(summaries []*shardpb.CellSummary) {
 	}
 }
 
-// addJob counts task in summary, if it has an instance on that cell.
-func addJob(summary *shardpb.CellSummary, task *ledgerpb.Task, now int64) {
-	if !ledger.IsStarted(task) || task.Cell != summary.Record.Name {
-		return
-	}
-	if ledger.IsSlowed(task, now) {
-		summary.SlowedJobCount++
-	}
-	workDone := ledger.EstimateWorkDone(task, now)
-	summary.CellRiskWork += max(0, workDone-ledger.FindOffCellCheckpoint(task).GetWorkDone())
-	summary.PlatformRiskWork += max(0, workDone-ledger.FindOffPlatformCheckpoint(task).GetWorkDone())
+// addJobTotals adds the totals of the cell's instances to summary, and returns how many tasks that has read.
+func addJobTotals(summary *shardpb.CellSummary, cell *ledger.Cell, now int64) int {
+	totals, readCount := cell.SumJobs(now)
+	summary.SlowedJobCount, summary.CellRiskWork, summary.PlatformRiskWork = totals.SlowedCount, totals.CellRiskWork, totals.PlatformRiskWork
+	return readCount
 }
 
 // summarizeCell copies the cell's totals, and stepCount steps of its timeline from now.

@@ -73,6 +73,9 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bo
 	}
 	addKey(appendRequestKey(make([]byte, 0, usualKeyBytes), task))
 	addKey(makeNumberKey(table, task.Id))
+	for key := range listTermKeys(task, getStateTerms(task), task.Status != ledgerpb.Status_STATUS_FORWARDED) {
+		addKey(key)
+	}
 	if mayHaveSpecRow {
 		addKey(makeNumberKey(tableSpecs, task.Id))
 	}

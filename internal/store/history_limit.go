@@ -43,7 +43,7 @@ func (h *historyLimiter) recordQuota(quota *ledgerpb.Quota) {
 }
 
 func estimateHistoryBytes(task *ledgerpb.Task, encodedBytes int) int {
-	return encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
+	return encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + estimateTermBytes(task) + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
 }
 
 // removeHistory undoes addHistory for a finished task that is requeued.

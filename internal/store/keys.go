@@ -10,8 +10,8 @@ import (
 )
 
 // The first byte of a key selects its table. A number is 8 bytes, big-endian;
-// see appendName for a name. Only the request index is written at random
-// positions, and its values are empty.
+// see appendName for a name. Only the indexes of requests and terms are written at random
+// positions, and their values are empty.
 const (
 	// The feed is first, so that no file of other tables spans the range that exciseFeed removes.
 	tableFeed          = 'W' // last sequence -> Batch
@@ -21,6 +21,8 @@ const (
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
 	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed
 	tableFinishedTasks = 'f' // task id -> any other finished Task
+	tableTerms         = 'i' // term, task id -> nothing
+	tableTenantTerms   = 'j' // term, a key of tableRequests -> nothing
 	tableRequeues      = 'k' // task id -> the time up to which tableExpiry does not apply to a requeued task
 	tableLiveTasks     = 'l' // task id -> Task
 	tableProgress      = 'm' // -> Progress

@@ -68,14 +68,19 @@ func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Ta
 	if len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, isFinishedStatus) {
 		tables = liveTables
 	}
-	switch {
-	case filter.Tenant == "":
-		return s.scanTasks(tables, filter, page)
-	case len(filter.RequestIds) > 0:
+	if filter.Tenant != "" && len(filter.RequestIds) > 0 {
 		return s.listNamedTasks(filter, page)
-	default:
-		return s.scanTenant(tables, filter, page)
 	}
+	clauses := listClauses(filter)
+	if hasUnindexedTasks, err := s.hasUnindexedTasks(tables); err != nil {
+		return nil, nil, err
+	} else if hasUnindexedTasks {
+		clauses = nil
+	}
+	if filter.Tenant == "" && len(clauses) == 0 {
+		return s.scanTasks(tables, filter, page)
+	}
+	return s.scanIndex(tables, clauses, filter, page)
 }
 
 // listNamedTasks looks up each request ID of filter. The token is the first one to look up.

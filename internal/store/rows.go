@@ -69,6 +69,7 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	} else if superseded := old.Decision; superseded.GetVersion() != task.Decision.GetVersion() {
 		w.rows.putRecord(makeNumberKey(tableDecisions, task.Id, superseded.GetVersion()), superseded)
 	}
+	w.indexTask(old, task)
 	isUnflushed := task.Id > w.progress.FlushedTaskId
 	if !ledger.IsFinished(task) {
 		if !isUnflushed {

@@ -108,6 +108,8 @@ type Store struct {
 	outcomes     Outcomes
 	cutoffs      atomic.Pointer[ledger.Cutoffs]
 	fullTenants  atomic.Pointer[map[string]bool]
+	// lastUnindexedID is the writer's Progress.LastUnindexedTaskId, for readers.
+	lastUnindexedID atomic.Uint64
 	// baseCompactionJob is the running compaction out of level 0, or 0.
 	baseCompactionJob atomic.Int64
 	// filter is the writer's, for readers.

@@ -249,7 +249,7 @@ func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	}
 	f.now += retention
 	f.commit(&ledgerpb.Transaction{})
-	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableShortTasks: 0, tableFinishedTasks: 0, tableExpiry: 0, tableTaskExpiry: 0} {
+	for table, expected := range map[byte]int{tableRequests: 1, tableTerms: 0, tableTenantTerms: 1, tableLiveTasks: 1, tableDecisions: 1, tableShortTasks: 0, tableFinishedTasks: 0, tableExpiry: 0, tableTaskExpiry: 0} {
 		if count := f.countRows(table); count != expected {
 			t.Errorf("table %c has %d rows, expected %d", table, count, expected)
 		}

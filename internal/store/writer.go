@@ -36,6 +36,8 @@ type writer struct {
 	unflushed                   *unflushedTasks
 	outcomes                    *Outcomes
 	feed, liveTasks, shortTasks tableTail
+	// flushedTerms precedes rows in a batch, because those may delete them.
+	flushedTerms rowBuffer
 
 	progress      *storepb.Progress
 	policy        *ledgerpb.Policy
@@ -228,6 +230,10 @@ func (s *Store) resetWriter() error {
 	if err := s.migrateAmendments(w); err != nil {
 		return err
 	}
+	if w.progress.TermSequence != w.progress.Sequence {
+		w.progress.LastUnindexedTaskId = w.progress.Sequence
+	}
+	s.lastUnindexedID.Store(w.progress.LastUnindexedTaskId)
 	s.writer = w
 	s.mutex.Lock()
 	s.pending, s.pendingCount = nil, 0
@@ -265,6 +271,7 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 	var staging sync.WaitGroup
 	staging.Go(func() {
 		unflushed.addRows(flushedTaskID, &w.liveTasks, &w.shortTasks)
+		addUnfinishedTerms(&w.flushedTerms, &w.liveTasks)
 		s.stageTail(&w.liveTasks)
 		s.stageTail(&w.shortTasks)
 	})
@@ -294,9 +301,9 @@ func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) 
 	w.expiry.addRows(&w.rows, w.progress.Sequence)
 	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	w.usage.addRows(&w.rows)
-	w.progress.AmendmentSequence = w.progress.Sequence
+	w.progress.AmendmentSequence, w.progress.TermSequence = w.progress.Sequence, w.progress.Sequence
 	w.rows.putRecord(makeNumberKey(tableProgress), w.progress)
-	if err := w.rows.moveTo(batch); err != nil {
+	if err := errors.Join(w.flushedTerms.moveTo(batch), w.rows.moveTo(batch)); err != nil {
 		return err
 	}
 	w.unflushedBytes += batch.Len()

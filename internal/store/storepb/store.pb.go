@@ -106,8 +106,12 @@ type Progress struct {
 	FlushedTaskId uint64 `protobuf:"varint,9,opt,name=flushed_task_id,json=flushedTaskId,proto3" json:"flushed_task_id,omitempty"`
 	// Every amendment of a large spec up to this sequence has its row. Earlier releases do not advance it.
 	AmendmentSequence uint64 `protobuf:"varint,10,opt,name=amendment_sequence,json=amendmentSequence,proto3" json:"amendment_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sequence of the last write that has updated the index of terms. Earlier releases do not advance it.
+	TermSequence uint64 `protobuf:"varint,500,opt,name=term_sequence,json=termSequence,proto3" json:"term_sequence,omitempty"`
+	// A task with this id or a lower one may be missing from that index.
+	LastUnindexedTaskId uint64 `protobuf:"varint,501,opt,name=last_unindexed_task_id,json=lastUnindexedTaskId,proto3" json:"last_unindexed_task_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -206,6 +210,20 @@ func (x *Progress) GetFlushedTaskId() uint64 {
 func (x *Progress) GetAmendmentSequence() uint64 {
 	if x != nil {
 		return x.AmendmentSequence
+	}
+	return 0
+}
+
+func (x *Progress) GetTermSequence() uint64 {
+	if x != nil {
+		return x.TermSequence
+	}
+	return 0
+}
+
+func (x *Progress) GetLastUnindexedTaskId() uint64 {
+	if x != nil {
+		return x.LastUnindexedTaskId
 	}
 	return 0
 }
@@ -622,7 +640,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12=\n" +
-	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xdb\x02\n" +
+	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xb7\x03\n" +
 	"\bProgress\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -635,7 +653,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
 	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\x12-\n" +
 	"\x12amendment_sequence\x18\n" +
-	" \x01(\x04R\x11amendmentSequence\"\x8f\x04\n" +
+	" \x01(\x04R\x11amendmentSequence\x12$\n" +
+	"\rterm_sequence\x18\xf4\x03 \x01(\x04R\ftermSequence\x124\n" +
+	"\x16last_unindexed_task_id\x18\xf5\x03 \x01(\x04R\x13lastUnindexedTaskId\"\x8f\x04\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +

@@ -11,11 +11,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
-// tenantScan lists one tenant's tasks in the order of the request index, which
-// is random in the tables of tasks. So it takes the index in chunks, applies the
-// prefilter to a chunk's rows in order of task id, where most seeks are short,
-// and decodes only the rows that pass.
-type tenantScan struct {
+// indexScan lists tasks in the order of an index, which may be random in the tables of tasks.
+// So it takes the index in chunks, applies the prefilter to a chunk's rows in order of
+// task id, where most seeks are short, and decodes only the rows that pass.
+type indexScan struct {
 	store     *Store
 	filter    *storepb.TaskFilter
 	prefilter rowPrefilter
@@ -25,21 +24,35 @@ type tenantScan struct {
 	rows []*pebble.Iterator
 }
 
-// indexEntry is a key of the request index.
+// indexEntry is a key of an indexCursor.
 type indexEntry struct {
 	key      []byte
 	taskID   uint64
 	mayMatch bool
 }
 
-// scanTenant returns one page of the tasks of filter.Tenant that are unflushed or in tables. A token is a key of the request index.
-func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
-	prefix := makeNameKey(tableRequests, filter.Tenant, filter.RequestIdPrefix)
-	// Without its terminator, a name is a prefix of the names that extend it.
-	prefix = prefix[:len(prefix)-1]
+// indexCursor yields the candidates of a list. A key is a page token, and ends with a task id.
+type indexCursor interface {
+	SeekGE(key []byte) bool
+	Next() bool
+	Valid() bool
+	Key() []byte
+}
+
+// scanIndex returns one page of the tasks that are unflushed or in tables, and have a term of each of clauses.
+// Without clauses, it reads the request index of filter.Tenant. A token is a key of that index, or without a tenant an id.
+func (s *Store) scanIndex(tables []byte, clauses [][]term, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
+	var prefix []byte
+	firstToken := make([]byte, numberBytes)
+	if filter.Tenant != "" {
+		prefix = makeNameKey(tableRequests, filter.Tenant, filter.RequestIdPrefix)
+		// Without its terminator, a name is a prefix of the names that extend it.
+		prefix = prefix[:len(prefix)-1]
+		firstToken = prefix
+	}
 	if len(page.Token) == 0 {
-		page.Token = prefix
-	} else if !bytes.HasPrefix(page.Token, prefix) {
+		page.Token = firstToken
+	} else if !bytes.HasPrefix(page.Token, prefix) || prefix == nil && len(page.Token) != numberBytes {
 		return nil, nil, ErrInvalidPageToken
 	}
 	prefilter, err := newRowPrefilter(filter)
@@ -47,15 +60,23 @@ func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page)
 		return nil, nil, err
 	}
 	unflushed := s.unflushed.getView()
-	err = s.readSnapshot(append(listTableBounds(tables, unflushed.floor), &pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}), func(iterators []*pebble.Iterator) (err error) {
-		scan := &tenantScan{s, filter, prefilter, unflushed, tables, iterators[:len(tables)]}
-		tasks, nextToken, err = scan.readPage(iterators[len(tables)], page)
+	terms, bounds := newTermCursor(clauses, filter.Tenant, prefix, &unflushed)
+	if len(clauses) == 0 {
+		bounds = []*pebble.IterOptions{{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}}
+	}
+	err = s.readSnapshot(append(listTableBounds(tables, unflushed.floor), bounds...), func(iterators []*pebble.Iterator) (err error) {
+		scan, index := &indexScan{s, filter, prefilter, unflushed, tables, iterators[:len(tables)]}, indexCursor(iterators[len(tables)])
+		if len(clauses) > 0 {
+			terms.setIterators(iterators[len(tables):])
+			index = terms
+		}
+		tasks, nextToken, err = scan.readPage(index, page)
 		return err
 	})
 	return tasks, nextToken, err
 }
 
-func (t *tenantScan) readPage(index *pebble.Iterator, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
+func (t *indexScan) readPage(index indexCursor, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	rowCount, byteCount := 0, 0
 	// The chunks grow, so a page that fills early reads little beyond its end.
 	for index.SeekGE(page.Token); index.Valid(); {
@@ -92,7 +113,7 @@ func (t *tenantScan) readPage(index *pebble.Iterator, page Page) (tasks []*ledge
 }
 
 // readChunk returns up to entryCount entries from the position of index on.
-func (t *tenantScan) readChunk(index *pebble.Iterator, entryCount int) ([]*indexEntry, error) {
+func (t *indexScan) readChunk(index indexCursor, entryCount int) ([]*indexEntry, error) {
 	var chunk []*indexEntry
 	for ; index.Valid() && len(chunk) < entryCount; index.Next() {
 		chunk = append(chunk, &indexEntry{key: bytes.Clone(index.Key()), taskID: parseLastNumber(index.Key())})
@@ -108,7 +129,7 @@ func (t *tenantScan) readChunk(index *pebble.Iterator, entryCount int) ([]*index
 }
 
 // seekRow returns the encoded task, which is valid until the next call, or nil.
-func (t *tenantScan) seekRow(taskID uint64) ([]byte, error) {
+func (t *indexScan) seekRow(taskID uint64) ([]byte, error) {
 	if taskID > t.unflushed.floor {
 		return t.unflushed.findRecord(taskID), nil
 	}
