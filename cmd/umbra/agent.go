@@ -110,6 +110,7 @@ func serveCells(ctx context.Context, config agent.Config, options agentFlags) er
 	config.WrapTransfer = injector.WrapTransfer
 	config.Disk = injector
 	config.ReachPoint = injector.ReachPoint
+	config.WallClock = injector.Now
 	if config.Listener, err = net.Listen("tcp", options.listenAddress); err != nil {
 		return err
 	}

@@ -83,6 +83,8 @@ type Config struct {
 	Disk checkpoint.DiskFaults
 	// ReachPoint is called at each step of a move, and may block.
 	ReachPoint func(context.Context, fault.Point, fault.Move)
+	// WallClock, if not nil, is reported to the servers, which compare it with a step of their own clocks.
+	WallClock func() time.Time
 	// CPULimiter holds saves and transfers to the power that they may draw. It is nil if the process runs more than the agent.
 	CPULimiter *cpulimit.Limiter
 	// BeginWork is called before work on byteCount bytes of data, and its result afterwards.

@@ -177,23 +177,33 @@ func TestSecondAgentIsRefusedUntilFirstDies(t *testing.T) {
 func TestClusterRecoversFromStepOfAllClocks(t *testing.T) {
 	c := startFaultyCluster(t, devcluster.NewShape(2, 2))
 	servers := []string{"server-0", "server-1", "server-2"}
-	c.submitScript("spanning", "sleep 8", func(spec *umbrav1.TaskSpec) { spec.Duration = durationpb.New(10 * time.Second) })
-	c.setFault(fault.State{ClockOffset: time.Hour}, servers...)
-	c.waitForOutput("clock has stepped by +3600 s", "cluster", "status")
-	time.Sleep(4 * time.Second)
-	c.setFault(fault.State{}, servers...)
-	c.waitForTask("spanning", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
-
-	// A step that lasts reaches the ledger.
-	c.setFault(fault.State{ClockOffset: 2 * time.Minute}, servers...)
-	for index, hasStep := 0, false; !hasStep; index++ {
+	// probeLedgerTime returns, after a second, how far ledger time is ahead.
+	probeLedgerTime := func(requestID string) time.Duration {
 		time.Sleep(time.Second)
-		task, err := c.Tenant.Submit(t.Context(), fmt.Sprint("probe-", index), &umbrav1.TaskSpec{
+		task, err := c.Tenant.Submit(t.Context(), requestID, &umbrav1.TaskSpec{
 			PowerWatts: 1, Duration: durationpb.New(time.Second), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
 			Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
 		})
 		require.NoError(t, err)
-		hasStep = time.Until(task.Decision.DecidedAt.AsTime()) > time.Minute
+		return time.Until(task.Decision.DecidedAt.AsTime())
+	}
+	c.submitScript("spanning", "sleep 8", func(spec *umbrav1.TaskSpec) { spec.Duration = durationpb.New(10 * time.Second) })
+	c.setFault(fault.State{ClockOffset: time.Hour}, servers...)
+	c.waitForOutput("clock has stepped by +3600 s", "cluster", "status")
+	// The cells' clocks hold the step back for longer than the 15 s for which the servers alone would.
+	for index, end := 0, time.Now().Add(18*time.Second); time.Now().Before(end); index++ {
+		if probeLedgerTime(fmt.Sprint("held-", index)) > time.Minute {
+			t.Fatal("the ledger has followed a step that every cell contradicts")
+		}
+	}
+	c.setFault(fault.State{}, servers...)
+	c.waitForTask("spanning", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+
+	// A step that lasts, and that the cells share, reaches the ledger.
+	cells := []string{"p0-c0", "p0-c1", "p1-c0", "p1-c1"}
+	c.setFault(fault.State{ClockOffset: 2 * time.Minute}, append(cells, servers...)...)
+	for index, hasStep := 0, false; !hasStep; index++ {
+		hasStep = probeLedgerTime(fmt.Sprint("probe-", index)) > time.Minute
 	}
 	for _, name := range servers {
 		c.FindProcess(name).Kill()

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
@@ -253,8 +254,12 @@ func (s *session) sendRequests(ctx context.Context, stream messageStream, state 
 	request := &agentpb.SessionRequest{
 		Shard: s.shard, RegisteredAt: s.registeredAt.Load(), UnreachableAddress: s.reconnector.unreachableLeader,
 	}
+	wallTimes := rate.Sometimes{Interval: wallTimeInterval}
 	for {
 		s.fillRequest(request, state)
+		if request.WallTime = 0; s.agent.WallClock != nil {
+			wallTimes.Do(func() { request.WallTime = s.agent.WallClock().Unix() })
+		}
 		if stream.SendMsg(request) != nil {
 			return
 		}
@@ -296,6 +301,9 @@ func (s *session) fillRequest(request *agentpb.SessionRequest, state *streamStat
 		request.TimeoutAllowance = uint32(s.timer.getAllowance().Milliseconds())
 	}
 }
+
+// wallTimeInterval is the least time between two requests with the wall clock. A leader counts a reading for 5 s.
+const wallTimeInterval = 3 * time.Second
 
 // takeBatch removes the items of one message from queue, and notifies remaining if
 // any are left. getSize is nil for items that are always small.

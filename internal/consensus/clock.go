@@ -44,8 +44,9 @@ type clockMonitor struct {
 	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
 	step, steppedAt time.Duration
 	// heldUntil is maxStepDelay after the last time, during a step forward, at which
-	// any replica with that step saw a voter's wall clock agree with trusted time.
+	// any replica with that step saw a voter's wall clock, or most witnesses, agree with trusted time.
 	heldUntil time.Duration
+	witnesses clockWitnesses
 	// A majority's wall clocks have agreed with this one from agreedSince to agreedAt, with no gap over peerTimeout.
 	agreedSince, agreedAt time.Duration
 	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
@@ -135,6 +136,7 @@ func (n *Node) checkClock(now Instant) {
 		clock.steppedAt = now.Monotonic
 	}
 	clock.step = step
+	clock.countWitnesses(now)
 	voters := n.newestMembership.GetVoters()
 	// steppedCount is the part of agreeingCount whose trusted time has not followed the wall clock either.
 	// If that is a minority, it is this replica's monotonic clock that is wrong, as after a suspension of its host.

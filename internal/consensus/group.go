@@ -52,6 +52,8 @@ type Group struct {
 	stagingMutex sync.Mutex
 	// clockOrigin repeats the node's, so that a reader of the clock never waits for mutex.
 	clockOrigin atomic.Int64
+	// hasStepForward likewise says that the node's wall clock is ahead of its trusted time.
+	hasStepForward atomic.Bool
 
 	mutex    sync.Mutex
 	node     *Node
@@ -110,6 +112,7 @@ func (g *Group) updateNode(change func(*Node)) {
 	}
 	change(g.node)
 	g.clockOrigin.Store(g.node.clock.origin)
+	g.hasStepForward.Store(g.node.clock.step > 0)
 	// The goroutine that is woken last runs next on this thread, without waiting for
 	// another. A follower's sync ends after the leader's, so the messages are dispatched after the write.
 	if g.node.HasWrite() {

@@ -144,6 +144,8 @@ type SessionRequest struct {
 	UnreachableAddress string `protobuf:"bytes,70,opt,name=unreachable_address,json=unreachableAddress,proto3" json:"unreachable_address,omitempty"`
 	// The ledger time of the last cell record that this shard has sent outside a reconciliation, or 0. Read from the first request only.
 	RegisteredAt int64 `protobuf:"varint,80,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
+	// The agent's wall clock, in Unix seconds, or 0 in most requests. It can only delay a step forward of the servers' clocks.
+	WallTime int64 `protobuf:"varint,240,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The ledger_time of the last response that the agent has applied on this stream, or 0.
 	EchoedTime int64 `protobuf:"varint,280,opt,name=echoed_time,json=echoedTime,proto3" json:"echoed_time,omitempty"`
 	// The milliseconds since that response arrived.
@@ -221,6 +223,13 @@ func (x *SessionRequest) GetUnreachableAddress() string {
 func (x *SessionRequest) GetRegisteredAt() int64 {
 	if x != nil {
 		return x.RegisteredAt
+	}
+	return 0
+}
+
+func (x *SessionRequest) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
 	}
 	return 0
 }
@@ -1113,13 +1122,14 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x83\x04\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xa1\x04\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
 	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12/\n" +
 	"\x13unreachable_address\x18F \x01(\tR\x12unreachableAddress\x12#\n" +
-	"\rregistered_at\x18P \x01(\x03R\fregisteredAt\x12 \n" +
+	"\rregistered_at\x18P \x01(\x03R\fregisteredAt\x12\x1c\n" +
+	"\twall_time\x18\xf0\x01 \x01(\x03R\bwallTime\x12 \n" +
 	"\vechoed_time\x18\x98\x02 \x01(\x03R\n" +
 	"echoedTime\x12\x1e\n" +
 	"\n" +

@@ -109,6 +109,13 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.WallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RegisteredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredAt))
 		i--
@@ -1000,6 +1007,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.RegisteredAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegisteredAt))
 	}
+	if m.WallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTime))
+	}
 	if m.EchoedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedTime))
 	}
@@ -1508,6 +1518,25 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RegisteredAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
