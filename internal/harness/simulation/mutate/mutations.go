@@ -37,7 +37,7 @@ func listMutations() []mutation {
 		{name: "budget-recheck", edits: []edit{removeBudgetRecheck}},
 		{name: "budget-recheck-and-shedding", edits: []edit{
 			removeBudgetRecheck,
-			{"planner/limits.go", "transaction.Tasks = plan.ListRevisions(", "_ = plan.ListRevisions("},
+			{"planner/cut_preparation.go", "cut.revisions = cut.plan.ListRevisions(", "_ = cut.plan.ListRevisions("},
 		}},
 		{name: "backfill-earliest-start", edits: []edit{
 			{"agent/core/dispatch.go", "earliestAt > c.now {", "earliestAt > c.now && false {"},
