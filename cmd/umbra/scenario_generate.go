@@ -11,6 +11,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 		"  umbra scenario generate wave --seed 7 --output wave.jsonl.gz",
 		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
 		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
+		newMissionCommand(),
 		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
 		newContactsCommand(), newOverloadCommand(), newPipelinesCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
 }
@@ -43,6 +44,7 @@ func addWaveFlags(command *cobra.Command, options *scenario.WaveOptions, generat
 	flags.Var(newFractionValue(&options.BurstFraction), "bursts", "share of the tasks that arrive in three bursts")
 	flags.Var(newFractionValue(&options.HeatCutFraction), "heat-cuts", "share of the platforms that lose 45% of their heat limit")
 	flags.Var(newFractionValue(&options.OscillatingFraction), "oscillating", "share of the platforms whose power limit oscillates")
+	flags.BoolVar(&options.OverstatesPower, "false-power", false, "let each job draw 35 to 75% of its declared power")
 	flags.BoolVar(&options.IsFlat, "flat", options.IsFlat, "leave out the eclipse")
 	flags.BoolVar(&options.IsOpenEnded, "open-ended", false, "let arrivals, durations and deadlines ignore the end of the run")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) {

@@ -25,6 +25,7 @@ func newScenarioImportCommand() *cobra.Command {
 	flags.Float64Var(&options.OfferedLoad, "load", options.OfferedLoad, "scale run times to this multiple of the power budget; 0 scales them like the arrivals")
 	flags.IntVar(&options.CopyCount, "copies", 0, "number of tasks for each job (default: one for each 160 cells)")
 	flags.Float64Var(&options.StateScale, "state-scale", options.StateScale, "state of a job divided by its memory")
+	flags.StringVar(&options.Declarations, "declarations", scenario.DeclarationsRequested, "run time that an SWF job declares: requested, fitted to its deadline, or exact")
 	setScenarioWriter(command, &options.Fleet, func(arguments []string) (scenario.Scenario, error) {
 		trace, err := readTrace(arguments[0], strings.ToLower(*format))
 		if err != nil {

@@ -32,6 +32,8 @@ type WaveOptions struct {
 	PinnedFraction, ArrayFraction, SharedDeadlineFraction, BurstFraction float64
 	// These fractions of the platforms get a deep heat cut, and a power limit that oscillates.
 	HeatCutFraction, OscillatingFraction float64
+	// OverstatesPower lets each job draw only a part of its power. OfferedLoad counts the true draw.
+	OverstatesPower bool
 	// IsFlat leaves out the eclipse, and the mild heat cuts that come with it.
 	IsFlat bool
 	// IsOpenEnded lets requests arrive until the end, and their durations and deadlines pass it.
@@ -279,6 +281,10 @@ func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 	stateful, sizeFactor := random.Float64() < w.StatefulFraction, drawUniform(random, 0.1, 1.9)
 	if stateful {
 		task.StateBytes = int64(float64(w.StateBytes) * sizeFactor)
+	}
+
+	if w.OverstatesPower {
+		task.ActualPowerWatts = roundToMillis(task.PowerWatts * drawUniform(random, minDrawShare, maxDrawShare))
 	}
 
 	slackFactor := drawUniform(random, 2, 6)

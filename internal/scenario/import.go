@@ -16,6 +16,8 @@ type TraceJob struct {
 	PowerWatts                      float64
 	MemoryBytes                     float64
 	Priority                        string
+	// RequestedSeconds is the run time that the job's user declared, or 0.
+	RequestedSeconds float64
 }
 
 // ImportOptions configures ConvertTrace.
@@ -33,7 +35,18 @@ type ImportOptions struct {
 	CopyCount int
 	// StateScale converts a job's memory to the size of its state.
 	StateScale float64
+	// Declarations is one of the constants below. Empty means DeclarationsRequested.
+	Declarations string
 }
+
+// What an imported job with a requested run time declares.
+const (
+	DeclarationsRequested = "requested"
+	// DeclarationsFitted lowers a request to what fits the deadline.
+	DeclarationsFitted = "fitted"
+	// DeclarationsExact is the true run time.
+	DeclarationsExact = "exact"
+)
 
 // NewImportOptions returns 240 s on 640 cells, in which a low orbit passes through 2.4 eclipses.
 func NewImportOptions() ImportOptions {
@@ -53,6 +66,7 @@ func ConvertTrace(jobs []TraceJob, options ImportOptions) (Scenario, error) {
 		checkRange("offered load", options.OfferedLoad, 0, 100),
 		checkRange("copy count", float64(options.CopyCount), 1, maxGeneratedTasks/float64(len(jobs))),
 		checkRange("state scale", options.StateScale, 0, 1),
+		checkChoice("declarations", cmp.Or(options.Declarations, DeclarationsRequested), DeclarationsRequested, DeclarationsFitted, DeclarationsExact),
 	); err != nil {
 		return Scenario{}, err
 	}
@@ -156,5 +170,12 @@ func (c *traceConverter) convertJob(job TraceJob, slackFactor float64) *Submit {
 		slackFactor, task.MinPowerWatts = 2*slackFactor, roundToMillis(task.PowerWatts/2)
 	}
 	task.DeadlineSeconds = roundToMillis(min(c.DurationSeconds-task.At-0.001, task.DurationSeconds*slackFactor+3*importMarginSeconds))
+	if job.RequestedSeconds > 0 && c.Declarations != DeclarationsExact {
+		declaredSeconds := min(max(1, job.RequestedSeconds*c.durationScale), maxSeconds)
+		if c.Declarations == DeclarationsFitted {
+			declaredSeconds = min(declaredSeconds, max(task.DurationSeconds, 0.8*(task.DeadlineSeconds-importMarginSeconds)))
+		}
+		task.DurationSeconds, task.ActualDurationSeconds = roundToMillis(declaredSeconds), task.DurationSeconds
+	}
 	return task
 }

@@ -119,6 +119,7 @@ const (
 	swfAllocatedProcessors = 4
 	swfUsedMemory          = 6
 	swfRequestedProcessors = 7
+	swfRequestedTime       = 8
 	swfRequestedMemory     = 9
 	swfUser                = 11
 	swfQueue               = 14
@@ -170,7 +171,7 @@ func parseSWFJob(fields []string) (TraceJob, error) {
 	processorCount := max(1, getFirstKnown(swfAllocatedProcessors, swfRequestedProcessors))
 	job := TraceJob{
 		TaskKey:        TaskKey{RequestID: fmt.Sprintf("job-%.0f", values[swfJobNumber])},
-		ArrivalSeconds: max(0, values[swfSubmitTime]), DurationSeconds: values[swfRunTime],
+		ArrivalSeconds: max(0, values[swfSubmitTime]), DurationSeconds: values[swfRunTime], RequestedSeconds: max(0, values[swfRequestedTime]),
 		PowerWatts:  wattsPerCore * processorCount,
 		MemoryBytes: min(1e15, 1024*getFirstKnown(swfUsedMemory, swfRequestedMemory)*processorCount),
 		Priority:    PriorityBatch,

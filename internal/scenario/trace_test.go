@@ -25,8 +25,8 @@ pod-c,1000,512,0,0,,Guaranteed,Pending,300,400,
 
 func TestAlibabaTraceVariantsGiveTheSameJobs(t *testing.T) {
 	expected := Trace{SkippedCount: 1, Jobs: []TraceJob{
-		{TaskKey{"", "pod-a"}, 100, 590, 210, 1 << 30, PriorityStandard},
-		{TaskKey{"", "pod-b"}, 200, 60, 630, 2 << 30, PriorityBatch},
+		{TaskKey{"", "pod-a"}, 100, 590, 210, 1 << 30, PriorityStandard, 0},
+		{TaskKey{"", "pod-b"}, 200, 60, 630, 2 << 30, PriorityBatch, 0},
 	}}
 	header, rows, _ := strings.Cut(sampleAlibabaTrace, "\n")
 	for name, text := range map[string]string{
@@ -47,8 +47,8 @@ func TestAlibabaTraceVariantsGiveTheSameJobs(t *testing.T) {
 
 func TestReadSWFTrace(t *testing.T) {
 	expected := Trace{SkippedCount: 1, Jobs: []TraceJob{
-		{TaskKey{"user-7", "job-1"}, 0, 600, 120, 16 << 20, PriorityStandard},
-		{TaskKey{"", "job-2"}, 30, 45, 30, 8 << 10, PriorityBatch},
+		{TaskKey{"user-7", "job-1"}, 0, 600, 120, 16 << 20, PriorityStandard, 900},
+		{TaskKey{"", "job-2"}, 30, 45, 30, 8 << 10, PriorityBatch, 100},
 	}}
 	actual, err := ReadSWFTrace(strings.NewReader(sampleSWFTrace))
 	if diff := cmp.Diff(expected, actual); err != nil || diff != "" {
@@ -79,7 +79,7 @@ func TestTraceErrorsNameTheLineAndTheCause(t *testing.T) {
 func TestConvertTraceReachesTheOfferedLoad(t *testing.T) {
 	var jobs []TraceJob
 	for i := range 300 {
-		jobs = append(jobs, TraceJob{TaskKey{"", fmt.Sprint("job-", i)}, float64(1000 * (i * 7 % 300)), float64(100 + i), 200, 0, PriorityBatch})
+		jobs = append(jobs, TraceJob{TaskKey{"", fmt.Sprint("job-", i)}, float64(1000 * (i * 7 % 300)), float64(100 + i), 200, 0, PriorityBatch, 0})
 	}
 	options := NewImportOptions()
 	options.Fleet.Platforms, options.Fleet.CellsPerPlatform, options.CopyCount = 2, 2, 2

@@ -34,6 +34,8 @@ type cell struct {
 
 	isAlive        bool
 	diskID, bootID uint64
+	// sessionID changes when the cell loses or regains contact.
+	sessionID uint64
 	// disk holds the stored versions by object id, and instances the last that each job has restored or captured.
 	disk      map[uint64][]*version
 	instances map[uint64]*version
@@ -49,10 +51,18 @@ type cell struct {
 	incomingRate float64
 }
 
-// deliver runs receive on the cell after a message delay, and after every earlier message.
+// deliver runs receive on the cell after a message delay, and after every earlier message, unless its session ends first.
 func (c *cell) deliver(receive func()) {
-	c.deliveryAt = max(c.deliveryAt, c.run.delays.drawDeliveryTime(c.run.now))
-	c.schedule(c.deliveryAt, receive)
+	if c.getLinks().isOutOfContact {
+		return
+	}
+	sessionID := c.sessionID
+	c.deliveryAt = max(c.deliveryAt, c.run.delays.drawDeliveryTime(c.run.now)+c.getLinks().groundDelay)
+	c.schedule(c.deliveryAt, func() {
+		if c.sessionID == sessionID {
+			receive()
+		}
+	})
 }
 
 // schedule passes an input to the core at time, unless its agent has died by then.
@@ -114,8 +124,11 @@ func (c *cell) getLoad() timeline.Load { return timeline.Load{Power: c.draw.Powe
 
 // SendReport implements core.Effects.
 func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
-	r, bootID := c.run, c.bootID
-	r.events.Push(r.delays.drawReportTime(r.now, len(report.GetExit().GetReceipts()) > 0), func() {
+	r, bootID, sessionID := c.run, c.bootID, c.sessionID
+	r.events.Push(r.delays.drawReportTime(r.now, len(report.GetExit().GetReceipts()) > 0)+c.getLinks().groundDelay, func() {
+		if c.sessionID != sessionID {
+			return
+		}
 		refusal := r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}}).Refusal
 		switch {
 		case c.bootID != bootID || report.GetExit() == nil && report.GetCheckpoint() == nil && report.GetJobEnd() == nil:

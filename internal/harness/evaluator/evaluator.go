@@ -2,8 +2,8 @@
 // virtual time, and reports goodput beside its upper bound and a greedy baseline.
 //
 // Each cell runs the production agent core, with a model of its hardware. Messages have
-// random delays. Transfers share the backplanes and the receivers' heat as fluids. Cells may be killed
-// or wiped. The model has no other faults, no disk time and no thermal inertia.
+// random delays. Transfers share the backplanes, the crosslinks and the receivers' heat as fluids. A ground link
+// has a delay and gaps, but neither a rate nor losses. Cells may be killed or wiped. The model has no other faults, no disk time and no thermal inertia.
 package evaluator
 
 import (
@@ -107,6 +107,7 @@ type run struct {
 	cells       []*cell
 	cellsByName map[string]*cell
 	network     network
+	links       []platformLinks
 	seenKeys    map[scenario.TaskKey]bool
 	client      client
 	statistics  *statistics
@@ -117,12 +118,16 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	linkModel, err := outline.NewLinkModel()
+	if err != nil {
+		return nil, err
+	}
 	state := ledger.NewState()
 	r := &run{
 		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime, delays: newDelayModel(delay),
 		endTime: toLedgerTime(outline.EndTime), events: eventqueue.New[int64](), flags: schedule.NewFlagTracker(),
-		cellsByName: map[string]*cell{},
-		seenKeys:    map[scenario.TaskKey]bool{}, statistics: newStatistics(), client: newClient(),
+		cellsByName: map[string]*cell{}, links: make([]platformLinks, outline.Fleet.Platforms),
+		seenKeys: map[scenario.TaskKey]bool{}, statistics: newStatistics(), client: newClient(),
 	}
 	r.network = network{run: r, dueAt: planner.Never, backplanes: slices.Repeat([]link{{capacity: r.fleet.BackplaneBitsPerSecond / 8000}}, r.fleet.Platforms)}
 	r.planner.BecomeLeader(r.now)
@@ -133,9 +138,12 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	for index := range r.fleet.CountCells() {
 		r.addCell(index)
 	}
+	for platformIndex := range r.links {
+		r.startLinks(linkModel, platformIndex)
+	}
 	r.repeat(heartbeatInterval, func() {
 		for _, cell := range r.cells {
-			if cell.isAlive {
+			if cell.isAlive && !cell.getLinks().isOutOfContact {
 				r.planner.RecordHeartbeat(r.now, cell.name)
 			}
 		}
@@ -273,8 +281,6 @@ func (r *run) playEvent(event scenario.Event) error {
 		r.setDegraded(r.cellsByName[event.Cell], false)
 	case *scenario.Fault:
 		r.injectFault(event)
-	case *scenario.Link:
-		r.statistics.ignoredFaultCount++
 	case *scenario.End:
 		r.statistics.LostWork = r.statistics.losses.summarize(r.network.computeBackplaneUse())
 		for _, task := range r.state.Tasks() {

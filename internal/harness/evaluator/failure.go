@@ -13,13 +13,19 @@ import (
 
 // start runs a new agent on the cell's disk.
 func (c *cell) start() {
-	r := c.run
 	c.isAlive = true
 	c.bootID++
 	c.core = core.NewCell(core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk))}, c)
-	platform := scenario.FormatPlatformName(c.platformIndex)
+	if !c.getLinks().isOutOfContact {
+		c.openSession()
+	}
+}
+
+// openSession registers the cell's agent, and sends it a full schedule.
+func (c *cell) openSession() {
+	r, platform := c.run, scenario.FormatPlatformName(c.platformIndex)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
-		Cell: c.name, Platform: platform,
+		Cell: c.name, Platform: platform, Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
 		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes},
 	}}})
 	update := schedule.MakeFullUpdate(r.state.Cell(c.name), r.state.Sequence())

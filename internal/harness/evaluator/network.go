@@ -61,7 +61,13 @@ func (n *network) startFlow(f *flow, hopBytes []int64) {
 		f.uses = append(f.uses, linkUse{&sender.sendLink, weight}, linkUse{&receiver.receiveLink, weight}, linkUse{&n.backplanes[sender.platformIndex], weight})
 		if receiver.platformIndex != sender.platformIndex {
 			f.uses = append(f.uses, linkUse{&n.backplanes[receiver.platformIndex], weight})
+			if n.run.fleet.Crosslink != nil {
+				f.uses = append(f.uses, linkUse{&sender.getLinks().outgoing, weight}, linkUse{&receiver.getLinks().incoming, weight})
+			}
 		}
+	}
+	if n.run.fleet.Crosslink != nil && n.isStalled(f) {
+		n.abortStalledFlows()
 	}
 	index, _ := slices.BinarySearchFunc(n.flows, f, func(a, b *flow) int { return cmp.Or(cmp.Compare(a.priority, b.priority), -1) })
 	n.flows = slices.Insert(n.flows, index, f)

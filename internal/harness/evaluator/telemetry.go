@@ -33,7 +33,11 @@ func (r *run) publishRepeatedly(cell *cell) {
 	}
 }
 
+// publish does nothing while the cell is out of contact.
 func (r *run) publish(cell *cell) {
+	if cell.getLinks().isOutOfContact {
+		return
+	}
 	fleet, forecast := &r.fleet, r.model.GetForecast(cell.index, r.getElapsed())
 	cell.publicationCount++
 	publication := &ledgerpb.Publication{

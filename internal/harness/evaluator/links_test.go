@@ -1,0 +1,28 @@
+package evaluator
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestOnlyAPlannedGapIsFilledWithWork(t *testing.T) {
+	for isPlanned, expectedCount := range map[bool]float64{true: 4, false: 2} {
+		lines := []string{oneCell}
+		for index := range 4 {
+			lines = append(lines, formatSubmit(1, fmt.Sprint(index), `"power_watts":1000,"duration_seconds":100,"deadline_seconds":450`))
+		}
+		lines = append(lines, fmt.Sprintf(`{"at":150,"type":"link","link":"ground","down":true,"for_seconds":400,"planned":%t}`, isPlanned), `{"at":600,"type":"end"}`)
+		expectNear(t, fmt.Sprintf("goodput in watt-seconds with planned=%t", isPlanned), evaluateLines(t, lines...).GoodputWattSeconds, expectedCount*100_000)
+	}
+}
+
+func TestCrosslinkLimitsTheCopiesOfAnArtifact(t *testing.T) {
+	for crosslink, expected := range map[string]float64{`"bits_per_second":8e6`: 1, `"bits_per_second":8e5`: 0, `"down":true`: 0} {
+		report := evaluateLines(t, `{"type":"fleet","platforms":2,"cells_per_platform":2}`,
+			`{"at":0,"type":"link","link":"crosslink",`+crosslink+`}`,
+			`{"at":1,"type":"ingest","tenant":"t","artifact":"scene","size_bytes":10000000}`,
+			formatSubmit(1, "a", `"power_watts":100,"duration_seconds":10,"deadline_seconds":50,"state_bytes":1,"inputs":[{"artifact":"scene"}]`),
+			`{"at":200,"type":"end"}`)
+		expectNear(t, "goodput with "+crosslink, report.Goodput, expected)
+	}
+}
