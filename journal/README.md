@@ -8,6 +8,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
 | Cell labels, and devices as a resource | [accelerators](accelerators.md) | `planner`, `driver/device` | Current |
+| Planning from a tenant's finished jobs | [usage-profiles](usage-profiles.md) | `planner/profiles` | Current |
 | A fluid plan decides which tasks run | [fluid-plan](fluid-plan.md) | `planner/fluid` | Current |
 | Windows that a waiting task can rely on | [honest-windows](honest-windows.md) | `planner` | Current |
 | When a waiting task gets its reservation | [booking](booking.md) | `planner` | Current; the fluid plan replaced late windows |

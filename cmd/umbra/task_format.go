@@ -99,6 +99,8 @@ func describeChange(change *umbrav1.Change) string {
 		return fmt.Sprintf("runs at down to %s of the requested %s", units.FormatWatts(change.Granted), units.FormatWatts(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION:
 		return "is suspended for " + formatSeconds(change.Granted) + " in total"
+	case umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION:
+		return fmt.Sprintf("is planned for %s, since the declared %s would miss the deadline", formatSeconds(change.Granted), formatSeconds(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_LATER_START:
 		return "starts within " + formatSeconds(change.Granted) + ", also out of contact"
 	case umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL:
@@ -287,9 +289,8 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	if count := task.Checkpoint.GetOutputCount(); count > 0 {
 		rows.addField("Outputs", fmt.Sprint(count, " committed"))
 	}
-	if task.CpuTime != nil || task.PeakMemoryBytes > 0 {
-		rows.addField("Measured", fmt.Sprintf("%s of CPU time, %s peak memory", units.FormatDuration(task.CpuTime.AsDuration()), units.FormatBytes(task.PeakMemoryBytes)))
-	}
+	rows.addField("Predicted", describePrediction(task.Prediction))
+	rows.addField("Measured", describeMeasurements(task))
 	if task.EnergyWattHours >= 0.001 || task.TransferredBytes > 0 {
 		rows.addField("Usage", fmt.Sprintf("%s, %s transferred, %s",
 			units.FormatWattHours(task.EnergyWattHours), units.FormatBytes(task.TransferredBytes), formatCount(int(task.MoveCount), "move")))

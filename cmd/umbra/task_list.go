@@ -59,7 +59,7 @@ func formatTaskRow(task *umbrav1.Task) []any {
 
 var taskCSVHeaders = []any{
 	"tenant", "request_id", "state", "outcome", "reason_code", "labels", "submitted_at", "started_at", "finished_at",
-	"power_watts", "duration_seconds", "energy_watt_hours", "checkpoint_bytes", "transferred_bytes", "move_count", "exit_code",
+	"power_watts", "duration_seconds", "energy_watt_hours", "checkpoint_bytes", "transferred_bytes", "move_count", "exit_code", "measured_energy_watt_hours",
 }
 
 func formatTaskCSV(task *umbrav1.Task) []any {
@@ -71,7 +71,7 @@ func formatTaskCSV(task *umbrav1.Task) []any {
 		task.Tenant, task.RequestId, formatEnum(task.State), formatEnum(task.Decision.GetOutcome()), formatEnum(task.Decision.GetReason().GetCode()),
 		formatLabels(task.Spec.GetLabels()), formatTime(task.SubmittedAt), formatTime(task.StartedAt), formatTime(task.FinishedAt),
 		task.Spec.GetPowerWatts(), task.Spec.GetDuration().AsDuration().Seconds(), task.EnergyWattHours,
-		task.Checkpoint.GetSizeBytes(), task.TransferredBytes, task.MoveCount, exitCode,
+		task.Checkpoint.GetSizeBytes(), task.TransferredBytes, task.MoveCount, exitCode, task.MeasuredEnergyWattHours,
 	}
 }
 

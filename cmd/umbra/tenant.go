@@ -54,6 +54,7 @@ func printTenant(command *cobra.Command, cluster *connection, name string) error
 		rows.addField("Finished tasks", fmt.Sprintf("%d succeeded, %d failed, %d cancelled, %d rejected",
 			usage.GetSucceededTasks(), usage.GetFailedTasks(), usage.GetCancelledTasks(), usage.GetRejectedTasks()))
 		rows.addField("Energy", units.FormatWattHours(usage.GetEnergyWattHours()))
+		rows.addField("Energy drawn", units.FormatWattHours(usage.GetMeasuredEnergyWattHours()))
 		if usage.GetCpuSeconds() > 0 {
 			rows.addField("Measured", fmt.Sprintf("%.1f s of CPU time, %s peak memory of one job", usage.CpuSeconds, units.FormatBytes(usage.PeakMemoryBytes)))
 		}
@@ -103,9 +104,9 @@ func newTenantListCommand() *cobra.Command {
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 		usages := cluster.ListUsage(command.Context())
 		if *isCSV {
-			headers := []any{"tenant", "succeeded_tasks", "failed_tasks", "cancelled_tasks", "rejected_tasks", "energy_watt_hours", "storage_bytes", "transferred_bytes"}
+			headers := []any{"tenant", "succeeded_tasks", "failed_tasks", "cancelled_tasks", "rejected_tasks", "energy_watt_hours", "storage_bytes", "transferred_bytes", "measured_energy_watt_hours"}
 			return printCSV(command.OutOrStdout(), usages, headers, func(u *umbrav1.Usage) []any {
-				return []any{u.Tenant, u.SucceededTasks, u.FailedTasks, u.CancelledTasks, u.RejectedTasks, u.EnergyWattHours, u.StorageBytes, u.TransferredBytes}
+				return []any{u.Tenant, u.SucceededTasks, u.FailedTasks, u.CancelledTasks, u.RejectedTasks, u.EnergyWattHours, u.StorageBytes, u.TransferredBytes, u.MeasuredEnergyWattHours}
 			})
 		}
 		headers := []any{"TENANT", "SUCCEEDED", "FAILED", "CANCELLED", "REJECTED", "ENERGY", "STORAGE", "TRANSFERRED"}

@@ -145,7 +145,9 @@ func (c *cell) measureUsage(instance *ledgerpb.Instance) *ledgerpb.Usage {
 		return nil
 	}
 	usage, _ := w.metered.GetUsage()
+	energy := c.getCorePower()*usage.CPUTime.Milliseconds() + ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)*usage.Age.Milliseconds()
 	return &ledgerpb.Usage{
+		Energy:          w.earlierUsage.GetEnergy() + energy,
 		CpuTime:         w.earlierUsage.GetCpuTime() + usage.CPUTime.Milliseconds(),
 		PeakMemoryBytes: max(w.earlierUsage.GetPeakMemoryBytes(), usage.PeakMemoryBytes),
 		InputBytes:      w.earlierUsage.GetInputBytes() + w.staging.GetReceivedBytes(),

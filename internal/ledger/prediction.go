@@ -24,3 +24,16 @@ func GetExpectedOutputBytes(task *ledgerpb.Task) int64 {
 	}
 	return task.Spec.StateBytes
 }
+
+// GetInitialDuration returns the run time for which the task is first planned: its declared one, or less by its prediction.
+func GetInitialDuration(task *ledgerpb.Task) int64 {
+	return cmp.Or(task.Prediction.GetInitialDuration(), task.Spec.Duration)
+}
+
+// GetMeasuredEnergy returns the microjoules that the job has drawn. A synthetic job that has succeeded without a measurement drew what it was granted.
+func GetMeasuredEnergy(task *ledgerpb.Task) int64 {
+	if task.Usage == nil && task.Status == ledgerpb.Status_STATUS_SUCCEEDED && task.Spec.GetExec() == nil {
+		return task.WorkDone
+	}
+	return task.Usage.GetEnergy()
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -71,6 +72,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return refusal
 	}
 	task, result := p.newTask(now, command)
+	profiles.PredictUsage(p.state, now, task)
 	displaced, refusal := p.admitWithDependencies(now, task, owner)
 	if refusal != nil {
 		return refusal
@@ -80,7 +82,9 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
-	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), result)
+	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
+	profiles.RecordSubmission(p.state, transaction, task)
+	return p.committer.CommitResult(transaction, result)
 }
 
 // checkPins returns the refusal of a command whose inputs were pinned until deadline, or nil.
@@ -268,6 +272,7 @@ func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
 // planTask returns the decision that a submission would get now.
 func (p *Planner) planTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
 	task, result := p.newTask(now, command)
+	profiles.PredictUsage(p.state, now, task)
 	if _, refusal := p.admitWithDependencies(now, task, p.getTenant(command.Tenant)); refusal != nil {
 		return refusal
 	}
@@ -326,7 +331,7 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 	}
 	start := max(now, spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		free := cell.Timeline.MinimumFree(start, start+spec.Duration+lifecycle.GetPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
+		free := cell.Timeline.MinimumFree(start, start+ledger.GetInitialDuration(task)+lifecycle.GetPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
 		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
 		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower && p.computeFootprint(task, cell).FitsIn(free) {
 			decision.SuggestedPower = max(decision.SuggestedPower, power)

@@ -133,6 +133,9 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	var displaced []*ledgerpb.Task
 	target, found := p.findFreePlacement(now, task, lifecycle.ComputeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
+	if found && ledger.IsOverrunning(task) && !lifecycle.IsImmediate(now+transferTime, target.Profile[0].Start) {
+		return false // On arrival, a lease would replace that window.
+	}
 	for level := preemption.LevelDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
 			target, displaced = lifecycle.Placement{Cell: plan.Cell, Profile: lifecycle.ToSegments(plan.Incoming)}, plan.ListRevisions()
@@ -148,7 +151,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 // task first waits in proportion to the cost of the move, as far as its slack allows.
 func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, moveAt int64) {
 	handoffTime := p.margins.EstimateHandoffTime(task.Spec)
-	if !ledger.NeedsObject(task.Spec) {
+	if !ledger.NeedsObject(task.Spec) && !ledger.IsOverrunning(task) {
 		return handoffTime, now
 	}
 	byteCount := p.migrations.EstimateMoveBytes(task)

@@ -60,7 +60,7 @@ func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
 	if p.isBacklogShort() {
 		return margin
 	}
-	return max(margin, min(contendedStartMargin, task.Spec.Duration/contendedStartDivisor, estimates.ComputeInitialSlack(task)/2))
+	return max(margin, min(contendedStartMargin, ledger.GetInitialDuration(task)/contendedStartDivisor, estimates.ComputeInitialSlack(task)/2))
 }
 
 // computeContinuationWork returns the work that a profile from now on must grant to cover a started task.

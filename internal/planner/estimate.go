@@ -99,7 +99,7 @@ func (f *fleet) removeFromPlans(w *waiter) {
 // countArrival adds a task that is new or no longer blocked, and competes in the given tier, to the inflows.
 func (f *fleet) countArrival(now int64, task *ledgerpb.Task, level tier) {
 	power := estimates.ToWatts(task.Spec.Power)
-	request := fluid.Amount{Power: power, Work: power * min(task.Spec.Duration, maxPlanHorizon)}
+	request := fluid.Amount{Power: power, Work: power * min(ledger.GetInitialDuration(task), maxPlanHorizon)}
 	if len(task.Spec.Platforms) == 0 || !task.Decision.WindowUnlikely {
 		f.all.plan.inflows[level].Add(now, request)
 	}

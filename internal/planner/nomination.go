@@ -48,9 +48,9 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 
 	if level == tierUrgent || task.StartedAt != 0 {
 		return 0
 	}
-	lead := task.Spec.Duration * reservationLeadPercent / 100
+	lead := ledger.GetInitialDuration(task) * reservationLeadPercent / 100
 	if p.fleet.isLarge(task.Spec) {
-		lead = task.Spec.Duration * largeLeadPercent / 100
+		lead = ledger.GetInitialDuration(task) * largeLeadPercent / 100
 	}
 	return lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
 }
@@ -165,7 +165,7 @@ func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedenc
 		delayLevel = preemption.LevelShare
 	}
 	if s.best != nil {
-		minGain := task.Spec.Duration / minGainDivisor
+		minGain := ledger.GetInitialDuration(task) / minGainDivisor
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
 			return nil
 		}

@@ -134,7 +134,7 @@ func computeRank(task *ledgerpb.Task) int64 {
 
 // computeUrgencyRank returns a key that puts the least slack first.
 func computeUrgencyRank(task *ledgerpb.Task) int64 {
-	rank := estimates.RoundDown(pipelines.ComputeRankTime(task), task.Spec.Duration/rankPrecisionDivisor)
+	rank := estimates.RoundDown(pipelines.ComputeRankTime(task), ledger.GetInitialDuration(task)/rankPrecisionDivisor)
 	if ledger.IsStarted(task) || preemption.IsDisplaced(task) {
 		return rank - displacedRankLead
 	}

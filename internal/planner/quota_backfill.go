@@ -86,7 +86,7 @@ func (b *quotaBackfill) isAllowed(now int64, task *ledgerpb.Task, owner *tenant)
 	if b.firstStart == 0 {
 		b.firstStart = b.estimateFirstStart(now, owner)
 	}
-	return now+task.Spec.Duration <= b.firstStart
+	return now+ledger.GetInitialDuration(task) <= b.firstStart
 }
 
 // estimateFirstStart returns a time before which b.first cannot have its quota. It assumes that the tasks outside owner.quotaHolders end now.

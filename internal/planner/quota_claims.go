@@ -52,7 +52,7 @@ func (p *Planner) listQuotaWaiters(now int64, owner *tenant) (uses []*ledgerpb.Q
 func describeQuotaWaiter(now int64, task *ledgerpb.Task, w *waiter) *ledgerpb.QuotaUse {
 	use := &ledgerpb.QuotaUse{Amount: ledger.GetQuotaDemand(task).Encode(), Priority: getQuotaPriority(task), Duration: Never, HasStarted: true}
 	if use.Priority != overrunPriority {
-		use.Duration, use.Rank, use.HasStarted, use.Slack = task.Spec.Duration, w.rank, mayOvertakeQuotaWaiters(task), lifecycle.ComputeExpiry(task)-now
+		use.Duration, use.Rank, use.HasStarted, use.Slack = ledger.GetInitialDuration(task), w.rank, mayOvertakeQuotaWaiters(task), lifecycle.ComputeExpiry(task)-now
 		use.CanAwaitFailover = now < w.shareWaitEnd && use.Slack >= shareTimeout
 	}
 	return use

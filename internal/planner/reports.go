@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 )
 
 // exitTimeout is for how many milliseconds after the deadline a connected cell may still report an exit.
@@ -129,6 +130,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	p.margins.ObserveExit(now, old, report)
 	p.relocations.observeExit(now, old.Spec.Power)
 	lifecycle.FinishTask(now, task, status)
+	profiles.RecordJob(p.state, transaction, task)
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
 	}

@@ -190,6 +190,7 @@ func addUsage(total *umbrav1.Usage, part *storepb.Usage) {
 	total.CancelledTasks += part.GetCancelledTasks()
 	total.RejectedTasks += part.GetRejectedTasks()
 	total.EnergyWattHours += part.GetEnergyJoules() / joulesPerWattHour
+	total.MeasuredEnergyWattHours += part.GetMeasuredEnergyJoules() / joulesPerWattHour
 	total.TransferredBytes += part.GetTransferredBytes()
 	total.CpuSeconds += float64(part.GetCpuTime()) / 1000
 	total.DeviceSeconds += part.GetDeviceSeconds()

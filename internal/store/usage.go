@@ -3,6 +3,7 @@ package store
 import (
 	"sync/atomic"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -57,6 +58,7 @@ func (u *usageTable) countTask(task *ledgerpb.Task, sign int64) *storepb.Usage {
 		usage.RejectedTasks += sign
 	}
 	usage.EnergyJoules += float64(sign) * float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
+	usage.MeasuredEnergyJoules += float64(sign) * float64(ledger.GetMeasuredEnergy(task)) / microjoulesPerJoule
 	usage.TransferredBytes += sign * (task.TransferredBytes + task.Usage.GetInputBytes())
 	if request := task.Spec.GetResources(); request != nil {
 		runSeconds := float64(task.WorkDone+task.DiscardedWork) / float64(task.Spec.Power) / 1000

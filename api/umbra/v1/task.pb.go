@@ -435,6 +435,7 @@ const (
 	ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION         ChangeKind = 2   // seconds of suspension
 	ChangeKind_CHANGE_KIND_LATER_START                ChangeKind = 420 // seconds until a start out of contact, which spare power may bring forward
 	ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL ChangeKind = 3   // seconds
+	ChangeKind_CHANGE_KIND_SHORTER_DURATION           ChangeKind = 460 // seconds; the declared duration would miss the deadline, and the predicted one meets it
 )
 
 // Enum value maps for ChangeKind.
@@ -445,6 +446,7 @@ var (
 		2:   "CHANGE_KIND_PLANNED_SUSPENSION",
 		420: "CHANGE_KIND_LATER_START",
 		3:   "CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL",
+		460: "CHANGE_KIND_SHORTER_DURATION",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED":                0,
@@ -452,6 +454,7 @@ var (
 		"CHANGE_KIND_PLANNED_SUSPENSION":         2,
 		"CHANGE_KIND_LATER_START":                420,
 		"CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL": 3,
+		"CHANGE_KIND_SHORTER_DURATION":           460,
 	}
 )
 
@@ -2086,9 +2089,11 @@ type Task struct {
 	FailedAttempts     uint32               `protobuf:"varint,17,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
 	ExitCode           *int32               `protobuf:"varint,18,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	// Why the task or its last attempt failed.
-	Failure          string  `protobuf:"bytes,19,opt,name=failure,proto3" json:"failure,omitempty"`
-	EnergyWattHours  float64 `protobuf:"fixed64,20,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
-	TransferredBytes int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
+	Failure         string  `protobuf:"bytes,19,opt,name=failure,proto3" json:"failure,omitempty"`
+	EnergyWattHours float64 `protobuf:"fixed64,20,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
+	// What the job has drawn of that, as of its last checkpoint or its exit. It omits work that was discarded.
+	MeasuredEnergyWattHours float64 `protobuf:"fixed64,461,opt,name=measured_energy_watt_hours,json=measuredEnergyWattHours,proto3" json:"measured_energy_watt_hours,omitempty"`
+	TransferredBytes        int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The mode in effect. It is unspecified only for a task that 0.1.0 accepted without UMBRA_CHECKPOINTS.
 	CheckpointMode CheckpointMode `protobuf:"varint,22,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
 	// Why a job in process mode last could not be saved, moved or restored.
@@ -2291,6 +2296,13 @@ func (x *Task) GetFailure() string {
 func (x *Task) GetEnergyWattHours() float64 {
 	if x != nil {
 		return x.EnergyWattHours
+	}
+	return 0
+}
+
+func (x *Task) GetMeasuredEnergyWattHours() float64 {
+	if x != nil {
+		return x.MeasuredEnergyWattHours
 	}
 	return 0
 }
@@ -2587,7 +2599,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xb0\x0e\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xee\x0e\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2615,7 +2627,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x0ffailed_attempts\x18\x11 \x01(\rR\x0efailedAttempts\x12 \n" +
 	"\texit_code\x18\x12 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x18\n" +
 	"\afailure\x18\x13 \x01(\tR\afailure\x12*\n" +
-	"\x11energy_watt_hours\x18\x14 \x01(\x01R\x0fenergyWattHours\x12+\n" +
+	"\x11energy_watt_hours\x18\x14 \x01(\x01R\x0fenergyWattHours\x12<\n" +
+	"\x1ameasured_energy_watt_hours\x18\xcd\x03 \x01(\x01R\x17measuredEnergyWattHours\x12+\n" +
 	"\x11transferred_bytes\x18\x15 \x01(\x03R\x10transferredBytes\x12A\n" +
 	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12-\n" +
 	"\x12checkpoint_failure\x18F \x01(\tR\x11checkpointFailure\x12=\n" +
@@ -2707,14 +2720,15 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\rRESOURCE_TIME\x10\x06\x12\x16\n" +
 	"\x12RESOURCE_JOB_SLOTS\x10\a\x12\x13\n" +
 	"\x0fRESOURCE_ENERGY\x10\b\x12\x15\n" +
-	"\x10RESOURCE_DEVICES\x10\x88\x04*\xb6\x01\n" +
+	"\x10RESOURCE_DEVICES\x10\x88\x04*\xd9\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CHANGE_KIND_REDUCED_POWER\x10\x01\x12\"\n" +
 	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12\x1c\n" +
 	"\x17CHANGE_KIND_LATER_START\x10\xa4\x03\x12*\n" +
-	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03*\x8b\x01\n" +
+	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03\x12!\n" +
+	"\x1cCHANGE_KIND_SHORTER_DURATION\x10\xcc\x03*\x8b\x01\n" +
 	"\x0eCheckpointMode\x12\x1f\n" +
 	"\x1bCHECKPOINT_MODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18CHECKPOINT_MODE_EXPLICIT\x10\x01\x12\x1d\n" +

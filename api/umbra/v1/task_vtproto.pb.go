@@ -1568,6 +1568,14 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MeasuredEnergyWattHours != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeasuredEnergyWattHours))))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.Prediction != nil {
 		size, err := m.Prediction.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2664,6 +2672,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.Prediction != nil {
 		l = m.Prediction.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MeasuredEnergyWattHours != 0 {
+		n += 10
 	}
 	if len(m.DeviceIndexes) > 0 {
 		l = 0
@@ -7866,6 +7877,17 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 461:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredEnergyWattHours", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeasuredEnergyWattHours = float64(math.Float64frombits(v))
 		case 520:
 			if wireType == 0 {
 				var v uint32

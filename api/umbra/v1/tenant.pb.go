@@ -207,14 +207,16 @@ func (x *Load) GetDevices() float64 {
 
 // Usage is a tenant's total over its finished tasks. It outlives their retention.
 type Usage struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Tenant           string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	SucceededTasks   int64                  `protobuf:"varint,2,opt,name=succeeded_tasks,json=succeededTasks,proto3" json:"succeeded_tasks,omitempty"`
-	FailedTasks      int64                  `protobuf:"varint,3,opt,name=failed_tasks,json=failedTasks,proto3" json:"failed_tasks,omitempty"`
-	CancelledTasks   int64                  `protobuf:"varint,4,opt,name=cancelled_tasks,json=cancelledTasks,proto3" json:"cancelled_tasks,omitempty"`
-	RejectedTasks    int64                  `protobuf:"varint,5,opt,name=rejected_tasks,json=rejectedTasks,proto3" json:"rejected_tasks,omitempty"`
-	EnergyWattHours  float64                `protobuf:"fixed64,6,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
-	TransferredBytes int64                  `protobuf:"varint,7,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	SucceededTasks  int64                  `protobuf:"varint,2,opt,name=succeeded_tasks,json=succeededTasks,proto3" json:"succeeded_tasks,omitempty"`
+	FailedTasks     int64                  `protobuf:"varint,3,opt,name=failed_tasks,json=failedTasks,proto3" json:"failed_tasks,omitempty"`
+	CancelledTasks  int64                  `protobuf:"varint,4,opt,name=cancelled_tasks,json=cancelledTasks,proto3" json:"cancelled_tasks,omitempty"`
+	RejectedTasks   int64                  `protobuf:"varint,5,opt,name=rejected_tasks,json=rejectedTasks,proto3" json:"rejected_tasks,omitempty"`
+	EnergyWattHours float64                `protobuf:"fixed64,6,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
+	// The sum of Task.measured_energy_watt_hours.
+	MeasuredEnergyWattHours float64 `protobuf:"fixed64,460,opt,name=measured_energy_watt_hours,json=measuredEnergyWattHours,proto3" json:"measured_energy_watt_hours,omitempty"`
+	TransferredBytes        int64   `protobuf:"varint,7,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Storage that the tenant's checkpoints, results and artifacts reserve now, counting one copy of each.
 	StorageBytes int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
 	// The measured CPU time of the programs, and the highest memory of any one.
@@ -294,6 +296,13 @@ func (x *Usage) GetRejectedTasks() int64 {
 func (x *Usage) GetEnergyWattHours() float64 {
 	if x != nil {
 		return x.EnergyWattHours
+	}
+	return 0
+}
+
+func (x *Usage) GetMeasuredEnergyWattHours() float64 {
+	if x != nil {
+		return x.MeasuredEnergyWattHours
 	}
 	return 0
 }
@@ -830,14 +839,15 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\v_live_tasksB\x10\n" +
 	"\x0e_storage_bytesB\n" +
 	"\n" +
-	"\b_devices\"\xae\x03\n" +
+	"\b_devices\"\xec\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
 	"\ffailed_tasks\x18\x03 \x01(\x03R\vfailedTasks\x12'\n" +
 	"\x0fcancelled_tasks\x18\x04 \x01(\x03R\x0ecancelledTasks\x12%\n" +
 	"\x0erejected_tasks\x18\x05 \x01(\x03R\rrejectedTasks\x12*\n" +
-	"\x11energy_watt_hours\x18\x06 \x01(\x01R\x0fenergyWattHours\x12+\n" +
+	"\x11energy_watt_hours\x18\x06 \x01(\x01R\x0fenergyWattHours\x12<\n" +
+	"\x1ameasured_energy_watt_hours\x18\xcc\x03 \x01(\x01R\x17measuredEnergyWattHours\x12+\n" +
 	"\x11transferred_bytes\x18\a \x01(\x03R\x10transferredBytes\x12#\n" +
 	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\x12\x1f\n" +
 	"\vcpu_seconds\x18\t \x01(\x01R\n" +

@@ -119,6 +119,8 @@ class TaskSpec:
     failure_paths: Sequence[str] = ()
     """Paths or patterns in the state directory whose files are kept if the task fails."""
     forbid_suspension: bool = False
+    disable_prediction: bool = False
+    """Plan the task from its declaration alone, and not from the tenant's earlier jobs."""
     platforms: Sequence[str] = ()
     cells: Sequence[str] = ()
     labels: Mapping[str, str] = field(default_factory=dict)
@@ -178,6 +180,7 @@ class TaskSpec:
             "maxMemoryBytes": self.max_memory_bytes,
             "failurePaths": list(self.failure_paths),
             "forbidSuspension": self.forbid_suspension,
+            "disablePrediction": self.disable_prediction,
             "platforms": list_strings("platforms", self.platforms),
             "cells": list_strings("cells", self.cells),
             "labels": dict(self.labels),
@@ -269,6 +272,10 @@ class Task:
     exit_code: int | None
     failure: str | None
     energy_watt_hours: float
+    measured_energy_watt_hours: float
+    """What the job has drawn of energy_watt_hours."""
+    predicted_duration: timedelta | None
+    """The run time that the tenant's earlier jobs suggest."""
     transferred_bytes: int
     message: Message = field(repr=False)
     """The API's JSON, with the spec, the reservation and the checkpoint."""
@@ -291,6 +298,10 @@ class Task:
             exit_code=message.get("exitCode"),
             failure=message.get("failure"),
             energy_watt_hours=float(message.get("energyWattHours", 0)),
+            measured_energy_watt_hours=float(message.get("measuredEnergyWattHours", 0)),
+            predicted_duration=timedelta(seconds=float(text.removesuffix("s")))
+            if (text := message.get("prediction", {}).get("duration"))
+            else None,
             transferred_bytes=int(message.get("transferredBytes", 0)),
             message=message,
         )

@@ -138,6 +138,7 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 	exit.Instance = j.getInstance()
 	exit.ExitedAt = c.getLedgerTime()
 	exit.WorkDone = min(j.workDone, getExitWork(j.origin.Spec))
+	exit.Usage = measureSyntheticUsage(j.origin.Spec, exit.WorkDone)
 	j.phase, j.exit = phaseExited, exit
 	j.commit = &commit{purpose: PurposeResult}
 	if !ledger.NeedsObject(j.origin.Spec) {

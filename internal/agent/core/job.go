@@ -194,7 +194,7 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting && j.task.Move != nil {
 		c.reportRestoreWait(j)
 	}
-	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= min(getRequestedWork(j.task), getExitWork(j.task.Spec)) {
+	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= min(getRequestedWork(j.task)+min(0, j.task.ExtraWork), getExitWork(j.task.Spec)) {
 		c.endCompletedWork(j)
 	}
 	if j.phase >= phaseRunning {

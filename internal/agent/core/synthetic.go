@@ -37,3 +37,11 @@ func computeWorkRate(spec *ledgerpb.Spec, power int64) int64 {
 	}
 	return power
 }
+
+// measureSyntheticUsage returns the usage of a synthetic job that has done workDone and draws less than it declares, and otherwise nil.
+func measureSyntheticUsage(spec *ledgerpb.Spec, workDone int64) *ledgerpb.Usage {
+	if actualPower := spec.SyntheticUsage.GetPower(); actualPower != 0 {
+		return &ledgerpb.Usage{Energy: timeline.MulDiv(workDone, actualPower, spec.Power)}
+	}
+	return nil
+}

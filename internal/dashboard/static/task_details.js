@@ -19,11 +19,17 @@ function describeCheckpoint({ checkpoint, startedAt, state }, holders) {
   return formatDistance(checkpoint.committedAt) + (holders ? `, ${formatBytes(checkpoint.sizeBytes)} verified on ${holders.join(", ")}` : "");
 }
 
-function describeUsage({ energyWattHours, transferredBytes, moveCount = 0, cpuTime, peakMemoryBytes }) {
+function describeUsage({ energyWattHours, measuredEnergyWattHours, transferredBytes, moveCount = 0, cpuTime, peakMemoryBytes }) {
   return [
-    formatWattHours(energyWattHours), cpuTime && `${formatSeconds(cpuTime)} of CPU time`, peakMemoryBytes && `${formatBytes(peakMemoryBytes)} peak memory`,
+    formatWattHours(energyWattHours), measuredEnergyWattHours && `${formatWattHours(measuredEnergyWattHours)} drawn`,
+    cpuTime && `${formatSeconds(cpuTime)} of CPU time`, peakMemoryBytes && `${formatBytes(peakMemoryBytes)} peak memory`,
     `${formatBytes(transferredBytes)} transferred`, formatQuantity(moveCount, "move"),
   ].filter(Boolean).join(", ");
+}
+
+function describePrediction({ duration, powerWatts, similarJobCount }) {
+  const source = similarJobCount ? `from ${formatQuantity(similarJobCount, "similar job")}` : powerWatts ? "from the tenant's other jobs" : "as a trial";
+  return [duration && formatSeconds(duration), powerWatts && formatWatts(powerWatts), source].filter(Boolean).join(", ");
 }
 
 // A job that a signal ends has 128 plus the signal's number as its exit code. A program can also exit with that code.
@@ -110,6 +116,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Warning: isUnreachable && outlook.reason.message,
       Tenant: task.tenant,
       Request: `${describeRequest(task)}, ${formatEnum(spec.priority ?? "standard")} priority`,
+      Predicted: task.prediction && describePrediction(task.prediction),
       Granted: isStarted(task) && describeGrant(task),
       Resumes: describeResumption(task),
       "Waits for": isWaiting && describeWait(outlook.reason),

@@ -78,3 +78,14 @@ func TestUnknownArtifactIsAnError(t *testing.T) {
 		t.Errorf("Evaluate error = %v, expected one that names the artifact", err)
 	}
 }
+
+func TestOverrunDoesNotMoveBetweenFullCells(t *testing.T) {
+	lines := []string{strings.Replace(oneCell, `"cells_per_platform":1`, `"cells_per_platform":2`, 1),
+		formatSubmit(0, "overrun", `"power_watts":1000,"duration_seconds":10,"deadline_seconds":900,"actual_duration_seconds":50`),
+		formatSubmit(0, "other", `"power_watts":1000,"duration_seconds":100,"deadline_seconds":900`),
+		formatSubmit(20, "displacing", `"power_watts":1000,"duration_seconds":100,"deadline_seconds":900`),
+		`{"at":900,"type":"end"}`}
+	if report := evaluateLines(t, lines...); report.Goodput < 0.99 || report.MovesPerTask > 1 {
+		t.Errorf("goodput = %v with %v moves a task, expected 1 with at most 1", report.Goodput, report.MovesPerTask)
+	}
+}

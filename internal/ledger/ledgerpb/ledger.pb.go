@@ -1476,7 +1476,9 @@ type Usage struct {
 	CpuTime         int64                  `protobuf:"varint,1,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	PeakMemoryBytes int64                  `protobuf:"varint,2,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	// The bytes of inputs that cells have fetched for it.
-	InputBytes    int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	InputBytes int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	// The microjoules that the job has drawn. A synthetic job that draws less than it declares has this too, after its exit.
+	Energy        int64 `protobuf:"varint,460,opt,name=energy,proto3" json:"energy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1530,13 @@ func (x *Usage) GetPeakMemoryBytes() int64 {
 func (x *Usage) GetInputBytes() int64 {
 	if x != nil {
 		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetEnergy() int64 {
+	if x != nil {
+		return x.Energy
 	}
 	return 0
 }
@@ -1669,7 +1678,7 @@ type Task struct {
 	// The planner's estimate of the work done by work_time. Later work follows from reservation.
 	WorkDone int64 `protobuf:"varint,11,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	WorkTime int64 `protobuf:"varint,12,opt,name=work_time,json=workTime,proto3" json:"work_time,omitempty"`
-	// Work granted beyond spec.power x spec.duration to an overrunning job.
+	// Work granted beyond spec.power x spec.duration to an overrunning job. It is negative while a prediction shortens the plan.
 	ExtraWork          int64       `protobuf:"varint,13,opt,name=extra_work,json=extraWork,proto3" json:"extra_work,omitempty"`
 	CheckpointInterval int64       `protobuf:"varint,14,opt,name=checkpoint_interval,json=checkpointInterval,proto3" json:"checkpoint_interval,omitempty"`
 	Checkpoint         *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -5085,12 +5094,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12&\n" +
 	"\x0eunpacked_bytes\x18\xac\x02 \x01(\x03R\runpackedBytes\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x17\n" +
-	"\atask_id\x18< \x01(\x04R\x06taskId\"o\n" +
+	"\atask_id\x18< \x01(\x04R\x06taskId\"\x88\x01\n" +
 	"\x05Usage\x12\x19\n" +
 	"\bcpu_time\x18\x01 \x01(\x03R\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18\x02 \x01(\x03R\x0fpeakMemoryBytes\x12\x1f\n" +
 	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
-	"inputBytes\"Q\n" +
+	"inputBytes\x12\x17\n" +
+	"\x06energy\x18\xcc\x03 \x01(\x03R\x06energy\"Q\n" +
 	"\tOwnership\x12\x1d\n" +
 	"\n" +
 	"claimed_at\x18\x01 \x01(\x03R\tclaimedAt\x12%\n" +

@@ -1196,6 +1196,13 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Energy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Energy))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.InputBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputBytes))
 		i--
@@ -4740,6 +4747,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.InputBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InputBytes))
+	}
+	if m.Energy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Energy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9167,6 +9177,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InputBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Energy", wireType)
+			}
+			m.Energy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Energy |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

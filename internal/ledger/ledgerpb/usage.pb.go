@@ -93,8 +93,12 @@ type Prediction struct {
 	StateBytes      int64                  `protobuf:"varint,3,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	OutputBytes     int64                  `protobuf:"varint,4,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	SimilarJobCount uint32                 `protobuf:"varint,5,opt,name=similar_job_count,json=similarJobCount,proto3" json:"similar_job_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The run time that is reserved at first, if that is less than the declared one. Read it with ledger.GetInitialDuration.
+	InitialDuration int64 `protobuf:"varint,6,opt,name=initial_duration,json=initialDuration,proto3" json:"initial_duration,omitempty"`
+	// No finished job suggests that the task can meet its deadline. It runs so that its tenant gets a profile.
+	IsTrial       bool `protobuf:"varint,7,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prediction) Reset() {
@@ -162,6 +166,162 @@ func (x *Prediction) GetSimilarJobCount() uint32 {
 	return 0
 }
 
+func (x *Prediction) GetInitialDuration() int64 {
+	if x != nil {
+		return x.InitialDuration
+	}
+	return 0
+}
+
+func (x *Prediction) GetIsTrial() bool {
+	if x != nil {
+		return x.IsTrial
+	}
+	return false
+}
+
+// UsageProfiles is the value of a setting that holds some of a tenant's profiles, the most recently updated first.
+type UsageProfiles struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Profiles []*UsageProfile        `protobuf:"bytes,1,rep,name=profiles,proto3" json:"profiles,omitempty"`
+	// Only beside the profile of all jobs: how many tasks that could have been trials were rejected since the last job or trial, and the last trial's deadline.
+	RejectionCount int64 `protobuf:"varint,2,opt,name=rejection_count,json=rejectionCount,proto3" json:"rejection_count,omitempty"`
+	TrialDeadline  int64 `protobuf:"varint,3,opt,name=trial_deadline,json=trialDeadline,proto3" json:"trial_deadline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UsageProfiles) Reset() {
+	*x = UsageProfiles{}
+	mi := &file_ledger_ledgerpb_usage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageProfiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageProfiles) ProtoMessage() {}
+
+func (x *UsageProfiles) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_usage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageProfiles.ProtoReflect.Descriptor instead.
+func (*UsageProfiles) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_usage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsageProfiles) GetProfiles() []*UsageProfile {
+	if x != nil {
+		return x.Profiles
+	}
+	return nil
+}
+
+func (x *UsageProfiles) GetRejectionCount() int64 {
+	if x != nil {
+		return x.RejectionCount
+	}
+	return 0
+}
+
+func (x *UsageProfiles) GetTrialDeadline() int64 {
+	if x != nil {
+		return x.TrialDeadline
+	}
+	return 0
+}
+
+// UsageProfile summarizes the last finished jobs that are similar.
+type UsageProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of what makes them similar.
+	Key uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Each job's run time in millionths of its declared one, the newest last.
+	DurationShares []int64 `protobuf:"varint,2,rep,packed,name=duration_shares,json=durationShares,proto3" json:"duration_shares,omitempty"`
+	// Moving averages. power_share is the mean draw in millionths of the declared power.
+	PowerShare    int64 `protobuf:"varint,3,opt,name=power_share,json=powerShare,proto3" json:"power_share,omitempty"`
+	StateBytes    int64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	OutputBytes   int64 `protobuf:"varint,5,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageProfile) Reset() {
+	*x = UsageProfile{}
+	mi := &file_ledger_ledgerpb_usage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageProfile) ProtoMessage() {}
+
+func (x *UsageProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_usage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageProfile.ProtoReflect.Descriptor instead.
+func (*UsageProfile) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_usage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UsageProfile) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *UsageProfile) GetDurationShares() []int64 {
+	if x != nil {
+		return x.DurationShares
+	}
+	return nil
+}
+
+func (x *UsageProfile) GetPowerShare() int64 {
+	if x != nil {
+		return x.PowerShare
+	}
+	return 0
+}
+
+func (x *UsageProfile) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *UsageProfile) GetOutputBytes() int64 {
+	if x != nil {
+		return x.OutputBytes
+	}
+	return 0
+}
+
 var File_ledger_ledgerpb_usage_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_usage_proto_rawDesc = "" +
@@ -170,7 +330,7 @@ const file_ledger_ledgerpb_usage_proto_rawDesc = "" +
 	"\x0eSyntheticUsage\x12\x1a\n" +
 	"\bduration\x18\x01 \x01(\x03R\bduration\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12!\n" +
-	"\foutput_bytes\x18\x03 \x01(\x03R\voutputBytes\"\xae\x01\n" +
+	"\foutput_bytes\x18\x03 \x01(\x03R\voutputBytes\"\xf4\x01\n" +
 	"\n" +
 	"Prediction\x12\x1a\n" +
 	"\bduration\x18\x01 \x01(\x03R\bduration\x12\x14\n" +
@@ -178,7 +338,21 @@ const file_ledger_ledgerpb_usage_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCountB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\x12)\n" +
+	"\x10initial_duration\x18\x06 \x01(\x03R\x0finitialDuration\x12\x19\n" +
+	"\bis_trial\x18\a \x01(\bR\aisTrial\"\x97\x01\n" +
+	"\rUsageProfiles\x126\n" +
+	"\bprofiles\x18\x01 \x03(\v2\x1a.umbra.ledger.UsageProfileR\bprofiles\x12'\n" +
+	"\x0frejection_count\x18\x02 \x01(\x03R\x0erejectionCount\x12%\n" +
+	"\x0etrial_deadline\x18\x03 \x01(\x03R\rtrialDeadline\"\xae\x01\n" +
+	"\fUsageProfile\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
+	"\x0fduration_shares\x18\x02 \x03(\x03R\x0edurationShares\x12\x1f\n" +
+	"\vpower_share\x18\x03 \x01(\x03R\n" +
+	"powerShare\x12\x1f\n" +
+	"\vstate_bytes\x18\x04 \x01(\x03R\n" +
+	"stateBytes\x12!\n" +
+	"\foutput_bytes\x18\x05 \x01(\x03R\voutputBytesB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_usage_proto_rawDescOnce sync.Once
@@ -192,17 +366,20 @@ func file_ledger_ledgerpb_usage_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_usage_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ledger_ledgerpb_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ledger_ledgerpb_usage_proto_goTypes = []any{
 	(*SyntheticUsage)(nil), // 0: umbra.ledger.SyntheticUsage
 	(*Prediction)(nil),     // 1: umbra.ledger.Prediction
+	(*UsageProfiles)(nil),  // 2: umbra.ledger.UsageProfiles
+	(*UsageProfile)(nil),   // 3: umbra.ledger.UsageProfile
 }
 var file_ledger_ledgerpb_usage_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: umbra.ledger.UsageProfiles.profiles:type_name -> umbra.ledger.UsageProfile
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_usage_proto_init() }
@@ -216,7 +393,7 @@ func file_ledger_ledgerpb_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_usage_proto_rawDesc), len(file_ledger_ledgerpb_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

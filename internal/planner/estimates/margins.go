@@ -153,7 +153,7 @@ func (m *Margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize 
 // ComputeInitialSlack returns the slack that the task had when it could first have started.
 func ComputeInitialSlack(task *ledgerpb.Task) int64 {
 	spec := task.Spec
-	return spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - spec.Duration
+	return spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - ledger.GetInitialDuration(task)
 }
 
 // DescribeExitBatches returns the part of m that follows from the ledger alone, and so is equal on all replicas.

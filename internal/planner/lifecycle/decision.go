@@ -122,6 +122,9 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	if suspendedTime > 0 {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: suspendedTime})
 	}
+	if initial := task.Prediction.GetInitialDuration(); initial != 0 && max(task.SubmittedAt, spec.EarliestStart)+spec.Duration > spec.Deadline {
+		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION, Requested: spec.Duration, Granted: initial})
+	}
 	if hasLongerInterval(task) {
 		changes = append(changes, &ledgerpb.DecisionChange{
 			Kind: umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL, Requested: GetDesiredInterval(spec), Granted: task.CheckpointInterval,

@@ -33,3 +33,13 @@ func toAPISyntheticJob(spec *ledgerpb.Spec) *umbrav1.SyntheticJob {
 		ActualPowerWatts: toWatts(usage.GetPower()), OutputBytes: usage.GetOutputBytes(),
 	}
 }
+
+func toAPIPrediction(prediction *ledgerpb.Prediction) *umbrav1.Prediction {
+	if prediction == nil {
+		return nil
+	}
+	return &umbrav1.Prediction{
+		Duration: toDuration(prediction.Duration), PowerWatts: toWatts(prediction.Power), StateBytes: prediction.StateBytes,
+		OutputBytes: prediction.OutputBytes, SimilarJobCount: prediction.SimilarJobCount,
+	}
+}

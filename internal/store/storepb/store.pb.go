@@ -248,11 +248,12 @@ type Usage struct {
 	// The same for pointers, each of which counts as finished at its deadline.
 	Pointers []*HistoryPeriod `protobuf:"bytes,10,rep,name=pointers,proto3" json:"pointers,omitempty"`
 	// Milliseconds of measured CPU time, and the highest memory of one task.
-	CpuTime         int64   `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
-	PeakMemoryBytes int64   `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
-	DeviceSeconds   float64 `protobuf:"fixed64,520,opt,name=device_seconds,json=deviceSeconds,proto3" json:"device_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CpuTime              int64   `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	PeakMemoryBytes      int64   `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	DeviceSeconds        float64 `protobuf:"fixed64,520,opt,name=device_seconds,json=deviceSeconds,proto3" json:"device_seconds,omitempty"`
+	MeasuredEnergyJoules float64 `protobuf:"fixed64,460,opt,name=measured_energy_joules,json=measuredEnergyJoules,proto3" json:"measured_energy_joules,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -372,6 +373,13 @@ func (x *Usage) GetPeakMemoryBytes() int64 {
 func (x *Usage) GetDeviceSeconds() float64 {
 	if x != nil {
 		return x.DeviceSeconds
+	}
+	return 0
+}
+
+func (x *Usage) GetMeasuredEnergyJoules() float64 {
+	if x != nil {
+		return x.MeasuredEnergyJoules
 	}
 	return 0
 }
@@ -655,7 +663,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x12amendment_sequence\x18\n" +
 	" \x01(\x04R\x11amendmentSequence\x12$\n" +
 	"\rterm_sequence\x18\xf4\x03 \x01(\x04R\ftermSequence\x124\n" +
-	"\x16last_unindexed_task_id\x18\xf5\x03 \x01(\x04R\x13lastUnindexedTaskId\"\x8f\x04\n" +
+	"\x16last_unindexed_task_id\x18\xf5\x03 \x01(\x04R\x13lastUnindexedTaskId\"\xc6\x04\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -670,7 +678,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	" \x03(\v2\x1a.umbra.store.HistoryPeriodR\bpointers\x12\x19\n" +
 	"\bcpu_time\x18Z \x01(\x03R\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12&\n" +
-	"\x0edevice_seconds\x18\x88\x04 \x01(\x01R\rdeviceSeconds\"W\n" +
+	"\x0edevice_seconds\x18\x88\x04 \x01(\x01R\rdeviceSeconds\x125\n" +
+	"\x16measured_energy_joules\x18\xcc\x03 \x01(\x01R\x14measuredEnergyJoules\"W\n" +
 	"\rHistoryPeriod\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x14\n" +

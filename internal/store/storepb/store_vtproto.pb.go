@@ -128,6 +128,14 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.MeasuredEnergyJoules != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeasuredEnergyJoules))))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.PeakMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakMemoryBytes))
 		i--
@@ -572,6 +580,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.PeakMemoryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakMemoryBytes))
+	}
+	if m.MeasuredEnergyJoules != 0 {
+		n += 10
 	}
 	if m.DeviceSeconds != 0 {
 		n += 10
@@ -1115,6 +1126,17 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredEnergyJoules", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MeasuredEnergyJoules = float64(math.Float64frombits(v))
 		case 520:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceSeconds", wireType)

@@ -89,6 +89,8 @@ func Fields() []Field {
 			func(t *Task, values []string) error { t.Spec.FailurePaths = values; return nil }},
 		{"forbid-suspension", nil, Boolean, "never suspend the job",
 			newSetter(parseBoolean, func(t *Task, isSet bool) { t.Spec.ForbidSuspension = isSet })},
+		{"disable-prediction", nil, Boolean, "plan the task from its declaration alone, and not from your earlier jobs",
+			newSetter(parseBoolean, func(t *Task, isSet bool) { t.Spec.DisablePrediction = isSet })},
 		{"platform", []string{"platforms"}, List, "run only on the platforms with these `names`",
 			func(t *Task, values []string) error { return setNames(&t.Spec.Platforms, values) }},
 		{"cell", []string{"cells"}, List, "prefer to start on the cells with these `names`",

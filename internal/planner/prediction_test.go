@@ -1,0 +1,130 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+const (
+	declaredTime = 600_000
+	trueTime     = 100_000
+)
+
+// finishPrograms runs count programs of 1,000 W that declare declaredTime, and exit after trueTime at half of that power.
+func (s *testShard) finishPrograms(prefix string, count int, options ...specOption) {
+	s.Helper()
+	for index := range count {
+		task := s.submit(fmt.Sprint(prefix, index), 1000, declaredTime, 10*declaredTime, append(options, mayOverrun)...)
+		s.execute(newExitCommand(task, &pb.ExitReport{WorkDone: 1000 * watt * trueTime, Usage: &pb.Usage{Energy: 500 * watt * trueTime}}))
+		s.expectStatus(task.RequestId, pb.Status_STATUS_SUCCEEDED)
+	}
+}
+
+func (s *testShard) expectReservedTime(task *pb.Task, expected int64) {
+	s.Helper()
+	if actual := lifecycle.GetReservationEnd(task) - s.now; actual < expected || actual > expected+2_000 {
+		s.Errorf("task %q is reserved for %d ms, expected %d and its padding", task.RequestId, actual, expected)
+	}
+}
+
+func hasChange(task *pb.Task, kind umbrav1.ChangeKind) bool {
+	return slices.ContainsFunc(task.Decision.Changes, func(change *pb.DecisionChange) bool { return change.Kind == kind })
+}
+
+func withoutPrediction(spec *pb.Spec) { spec.DisablePrediction = true }
+
+func TestSimilarJobsShortenTheReservation(t *testing.T) {
+	for name, test := range map[string]struct {
+		finishedCount int
+		option        specOption
+		expected      int64
+	}{
+		"three similar jobs": {3, mayOverrun, trueTime * 11 / 10},
+		"two similar jobs":   {2, mayOverrun, declaredTime},
+		"critical":           {3, asCritical, declaredTime},
+		"no suspension":      {3, withoutSuspension, declaredTime},
+		"no prediction":      {3, withoutPrediction, declaredTime},
+		"another command":    {3, func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, declaredTime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.finishPrograms("earlier", test.finishedCount)
+			task := s.submit("next", 1000, declaredTime, 10*declaredTime, mayOverrun, test.option)
+			s.expectReservedTime(task, test.expected-1)
+			s.expectDecision("next", umbrav1.Outcome_OUTCOME_ACCEPTED, "WITHIN_BUDGET")
+			if !task.Spec.DisablePrediction {
+				expectEqual(t, "predicted seconds", (ledger.GetExpectedDuration(task)+500)/1000, trueTime/1000)
+				expectEqual(t, "predicted power", ledger.GetExpectedPower(task), 500*watt)
+			}
+		})
+	}
+}
+
+func TestPredictionAdmitsADeclarationThatMissesItsDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("a/earlier", 1)
+	s.submit("b/without-history", 100, declaredTime, 2*trueTime, mayOverrun)
+	s.submit("a/disabled", 100, declaredTime, 2*trueTime, mayOverrun, withoutPrediction)
+	s.submit("a/too-late", 100, declaredTime, trueTime/2, mayOverrun)
+	for _, requestID := range []string{"b/without-history", "a/disabled", "a/too-late"} {
+		s.expectDecision(requestID, umbrav1.Outcome_OUTCOME_REJECTED, "DEADLINE_UNREACHABLE")
+	}
+	task := s.submit("a/predicted", 100, declaredTime, 2*trueTime, mayOverrun)
+	s.expectDecision("a/predicted", umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES, "WITHIN_BUDGET")
+	expectEqual(t, "lists the shorter duration", hasChange(task, umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION), true)
+}
+
+func TestJobThatOutlastsItsPredictionKeepsItsRank(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("earlier", 3)
+	s.hasManualExits = true
+	task := s.submit("long", 1000, declaredTime, 10*declaredTime, mayOverrun)
+	for startedAt := s.now; s.now-startedAt < declaredTime; task = s.tasks["long"] {
+		if task.Lease != nil || ledger.GetRank(task) != ledger.RankStandard {
+			t.Fatalf("after %d ms, lease = %v and rank = %v, expected a standard reservation", s.now-startedAt, task.Lease, ledger.GetRank(task))
+		}
+		s.advance(lifecycle.ComputeRemainingWork(s.now, task) / task.Spec.Power)
+		s.execute(s.newProgressCommand(task, ledger.ComputeTotalWork(task)))
+	}
+	expectEqual(t, "has a lease after its declaration", task.Lease != nil, true)
+}
+
+func TestTenantWithoutAFeasibleDeclarationGetsOneTrialAtATime(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", 9, 100, declaredTime, 2*trueTime, mayOverrun)
+	for index := range 9 {
+		expectEqual(t, fmt.Sprint("task", index, " has started"), ledger.IsStarted(s.tasks[fmt.Sprint("task", index)]), index == 3)
+	}
+	s.execute(newExitCommand(s.tasks["task3"], &pb.ExitReport{WorkDone: 100 * watt * trueTime}))
+	s.submit("next", 100, declaredTime, 2*trueTime, mayOverrun)
+	s.expectStatus("next", pb.Status_STATUS_STARTED)
+}
+
+func TestFailedTrialConfirmsTheDeclaration(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", 4, 100, declaredTime, 2*trueTime, mayOverrun)
+	s.execute(newExitCommand(s.tasks["task3"], &pb.ExitReport{WorkDone: 100 * watt * 2 * trueTime, ExitCode: -1, Failure: "timeout"}))
+	s.advance(2 * trueTime)
+	s.submitMany("later", 9, 100, declaredTime, 3*trueTime, mayOverrun)
+	expectEqual(t, "power of the later tasks", s.sumPower("later"), 0)
+}
+
+func TestProfilesOfATenantAreBounded(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for index := range 1000 {
+		s.finishPrograms(fmt.Sprint(index, "-"), 1, func(spec *pb.Spec) { spec.MemoryBytes = int64(index) })
+	}
+	byteCount := 0
+	for setting := range s.state.Settings("") {
+		byteCount += len(setting.Value)
+	}
+	if byteCount == 0 || byteCount > 4096 {
+		t.Errorf("the settings have %d bytes, expected 1 to 4096", byteCount)
+	}
+}

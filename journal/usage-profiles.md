@@ -1,0 +1,49 @@
+# Planning from a tenant's finished jobs
+
+**Problem.** Real users declare run times several times too long. A task whose declaration missed its deadline was rejected although it would have
+finished: 77% of the tasks in a slice of the RICC log. Nothing measured that, since scenarios had no true run time.
+
+## Predictors
+
+Each job of two logs of the Parallel Workloads Archive (HPC2N by Ake Sandgren, RICC by Motoyoshi Kurokawa) was predicted from the jobs that had *finished*
+before its submission: those with the same user, size and request (89% and 92% of the jobs had one), or else all of the user's, as shares of their requests.
+"Short" is the share that ran over 1.1 times the prediction, and "total" the predicted work over the true one.
+
+| Predictor | Within a factor of 2: HPC2N, RICC | Short | Total |
+| --- | --- | --- | --- |
+| The declaration | 0.48, 0.13 | 0.02, 0.00 | 2.56, 4.83 |
+| The last run | 0.64, 0.49 | 0.29, 0.40 | 1.06, 1.44 |
+| Mean of the last 2 | 0.65, 0.49 | 0.29, 0.40 | 1.04, 1.26 |
+| Median of the last 8 | 0.65, 0.51 | 0.29, 0.42 | 0.96, 0.97 |
+| Second longest of 8 | 0.64, 0.50 | 0.18, 0.32 | 1.39, 1.26 |
+| Longest of 4 | 0.64, 0.48 | 0.17, 0.33 | 1.44, 1.78 |
+| Longest of 8 | 0.62, 0.48 | 0.14, 0.29 | 1.62, 2.00 |
+| Shortest of 8 | 0.53, 0.47 | 0.53, 0.58 | 0.49, 0.68 |
+
+No predictor is accurate, and they differ mainly in bias. So one list of 8 runs serves three purposes: the median is unbiased, and is what sums of work use; the longest
+is what a task reserves; and the shortest decides whether it may try at all.
+
+## Goodput
+
+Slices of 4,000 jobs from line 30,000 and 60,000 of each log, imported onto 4 cells for 2 hours at 1.2 times the budget, in the evaluator. Single runs vary by about 0.01 with any change.
+
+| Option | HPC2N 30,000 | HPC2N 60,000 | RICC 30,000 | RICC 60,000 |
+| --- | --- | --- | --- | --- |
+| Exact declarations | 0.960 | 0.955 | 0.942 | 0.937 |
+| Predictions; a plan takes at most 50% of the time to the deadline | 0.886 | 0.914 | 0.868 | 0.000 |
+| The same, predicting again before a waiting task is rejected: by the longest run | 0.887 | 0.911 | 0.853 | 0.000 |
+| By the median | 0.888 | 0.920 | 0.871 | 0.000 |
+| By the longest run, with 80% of the time | 0.891 | 0.930 | 0.874 | 0.000 |
+| 80%, no second prediction, and trials (chosen) | 0.893 | 0.929 | 0.874 | 0.128 |
+
+- **Wrong guess: a second prediction.** Most lost work had waited and been rejected, so predicting again at the latest start looked like the fix. It gained nothing, and was dropped.
+- **The cold start is a deadlock.** The last slice is one user whose jobs take a third of the run, and whose every declaration misses its deadline, so nothing ever finished and nothing was ever learned. A fixed prior would accept a task that an
+  honest tenant knows to be infeasible, and an array of those would run to its deadline and fail. One trial at a time, after three rejections, costs that tenant one job. It does not rescue the tasks that
+  arrive before the first trial has finished.
+- **Shortening a declaration that fits** changed nothing on these logs (0.889, 0.923, 0.873 without it). It stays, for windows and estimates, but needs three similar jobs.
+- **A prediction above the declaration reserves nothing.** That would let a tenant reserve more than its quota counts.
+
+## Storage
+
+Profiles are settings, so snapshots, backups and failovers need no new code. One setting for a tenant would rewrite up to 7 kB at each exit. Sixteen buckets of eight profiles, each evicting its least recently
+updated one, and one setting for the tenant's totals, rewrite about 500 bytes. A synthetic job that ends as declared and has no group is not profiled, so the benchmarks' path has no new work.
