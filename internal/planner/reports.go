@@ -189,6 +189,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 			return refusal
 		}
 	} else {
+		p.replicas.RecordSaveCost(task, report)
 		p.replicas.ReplanSaves(now, task)
 	}
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{})

@@ -115,9 +115,10 @@ func (j *job) computeCopyValue(workDone, leadTime int64, saved *ledgerpb.Checkpo
 // estimateCopyBytes returns the size of a copy, made once in interval, to a holder of saved, which may be nil.
 func (j *job) estimateCopyBytes(saved *ledgerpb.Checkpoint, interval int64) int64 {
 	if saved == nil {
-		return ledger.GetCheckpointBytes(j.task.Spec)
+		return ledger.EstimateFullCopyBytes(j.task)
 	}
-	return estimateDirtyBytes(j, interval*j.task.Spec.Power)
+	deltaBytes, deltaCount := ledger.EstimateDeltaBytes(j.task), float64(interval)/float64(max(1, ledger.GetReplicationInterval(j.task)))
+	return int64(min(float64(deltaBytes)*deltaCount, float64(max(deltaBytes, ledger.EstimateFullCopyBytes(j.task)))))
 }
 
 // computePacingDelay returns the time that the job's next copy takes at the sum of the planned rates of the cell's jobs.
@@ -128,8 +129,7 @@ func (c *Cell) computePacingDelay(j *job) int64 {
 			continue
 		}
 		if interval := ledger.GetReplicationInterval(other.task); interval > 0 && interval < 2*other.task.Spec.Duration {
-			spec := other.task.Spec
-			bytesPerSecond += other.estimateCopyBytes(nil, interval)*1000/spec.Duration + estimateDirtyBytes(other, interval*spec.Power)*1000/interval
+			bytesPerSecond += ledger.EstimateFullCopyBytes(other.task)*1000/other.task.Spec.Duration + ledger.EstimateDeltaBytes(other.task)*1000/interval
 		}
 	}
 	return j.estimateCopyBytes(ledger.FindOffCellCheckpoint(j.task), ledger.GetReplicationInterval(j.task)) * 1000 / max(1, bytesPerSecond)

@@ -99,7 +99,7 @@ func (c *Cell) reportCommit(j *job) {
 		}}
 	} else {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}
-		request.IsRecoveryPoint = pending.level != levelAcknowledged
+		request.IsRecoveryPoint, request.PausedTime = pending.level != levelAcknowledged, pending.pausedTime
 		if pending.purpose == PurposeHandoff {
 			request.MoveAttempt = j.move.attempt
 			j.move.state = moveReported

@@ -14,19 +14,15 @@ const (
 	maxDefaultCheckpointInterval = 600_000
 )
 
-// ComputeDirtyBytes returns the bytes that a job is expected to rewrite in one checkpoint interval.
-func ComputeDirtyBytes(spec *ledgerpb.Spec) int64 {
-	return ledger.GetCheckpointBytes(spec) / 1000 * spec.DirtyMillionths / 1000
-}
-
 // ComputePeriodicRate returns the mean bytes per second of a job's periodic
 // checkpoints. The first is taken after at least half an interval.
-func ComputePeriodicRate(spec *ledgerpb.Spec, interval int64) int64 {
+func ComputePeriodicRate(task *ledgerpb.Task, interval int64) int64 {
+	spec := task.Spec
 	if interval == 0 || interval >= 2*spec.Duration {
 		return 0
 	}
-	dirtyBytes := ComputeDirtyBytes(spec)
-	return ledger.GetCheckpointBytes(spec)*1000/spec.Duration + max(0, dirtyBytes*1000/interval-dirtyBytes*1000/spec.Duration)
+	deltaBytes := ledger.EstimateDeltaBytes(task)
+	return ledger.EstimateFullCopyBytes(task)*1000/spec.Duration + max(0, deltaBytes*1000/interval-deltaBytes*1000/spec.Duration)
 }
 
 // GetDesiredInterval returns the checkpoint interval that the task gets from idle backplanes.

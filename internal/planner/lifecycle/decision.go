@@ -80,9 +80,9 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 	if change := decision.Changes[0]; cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
 		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
 		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
-		decision.Available = ComputePeriodicRate(task.Spec, change.Granted)
+		decision.Available = ComputePeriodicRate(task, change.Granted)
 		// Both rates are rounded down, so those of two close intervals may be equal.
-		decision.Requested = max(ComputePeriodicRate(task.Spec, change.Requested), decision.Available+1)
+		decision.Requested = max(ComputePeriodicRate(task, change.Requested), decision.Available+1)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Periodic checkpoints are admitted by their mean rate over the job's duration:
-// the whole state once, and its dirty part at each later checkpoint. A chain
+// a full copy once, and a delta at each later checkpoint. A chain
 // crosses one backplane for each replica, so the rate is charged once to the
 // platform of each. A job whose share cannot carry even the first copy gets an
 // interval beyond its end, which leaves the link to jobs that save more work per byte.
@@ -20,7 +20,7 @@ const (
 	sharedPoolPercent     = 80
 	guaranteedPoolPercent = 10
 	// Jobs that take recovery points may be charged more. They omit their last copy, and can slow down again.
-	// The rest is for results, manifests and writes beyond the declared ones.
+	// The rest is for results, and for copies that exceed their estimates.
 	revocablePoolPercent = 95
 	// The others slow down enough for the link to carry an overdue first copy within backlogIntervalCount of its job's intervals.
 	backlogIntervalCount = 3
@@ -35,7 +35,7 @@ const (
 type periodicTraffic struct {
 	bytesPerSecond int64
 	chargeCount    int64
-	// dirtyBytes sums what the charged jobs rewrite in one interval.
+	// dirtyBytes sums the deltas of the charged jobs.
 	dirtyBytes int64
 }
 
@@ -67,11 +67,11 @@ type crossing struct {
 func (m *Manager) updateBandwidthCharge(id uint64) {
 	m.countCharge(m.bandwidthCharges[id], -1)
 	task, object := m.state.Task(id), m.state.Object(id)
-	if !ledger.IsStarted(task) || object == nil || lifecycle.ComputePeriodicRate(task.Spec, ledger.GetReplicationInterval(task)) == 0 {
+	if !ledger.IsStarted(task) || object == nil || lifecycle.ComputePeriodicRate(task, ledger.GetReplicationInterval(task)) == 0 {
 		delete(m.bandwidthCharges, id)
 		return
 	}
-	charge := bandwidthCharge{dirtyBytes: lifecycle.ComputeDirtyBytes(task.Spec)}
+	charge := bandwidthCharge{dirtyBytes: ledger.EstimateDeltaBytes(task)}
 	for _, replica := range object.Replicas {
 		if rate := m.computeReplicaRate(task, replica); rate > 0 {
 			charge.crossings = append(charge.crossings, crossing{m.FindPlatformOf(replica.Cell), rate})
@@ -88,13 +88,13 @@ func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Repl
 	case replica.Retiring:
 		return 0
 	case task.Recovery.GetPartnerInterval() == 0, isOwn, replica.IsPartner && m.isRemote(task, replica.Cell):
-		return lifecycle.ComputePeriodicRate(spec, ledger.GetReplicationInterval(task)) + computeBacklogRate(task)
+		return lifecycle.ComputePeriodicRate(task, ledger.GetReplicationInterval(task)) + computeBacklogRate(task)
 	case task.CheckpointInterval < spec.Duration:
 		// Acknowledgements are rarer than the partner's copies, and send the whole state.
-		return ledger.GetCheckpointBytes(spec) * 1000 / task.CheckpointInterval
+		return ledger.EstimateFullCopyBytes(task) * 1000 / task.CheckpointInterval
 	case !replica.IsPartner && (replica.Verified || replica.Point != nil):
 		// An earlier plan has sent a first copy, which stays charged so that changes of plan cannot overload the link.
-		return ledger.GetCheckpointBytes(spec) * 1000 / spec.Duration
+		return ledger.EstimateFullCopyBytes(task) * 1000 / spec.Duration
 	}
 	return 0
 }
@@ -105,7 +105,7 @@ func computeBacklogRate(task *ledgerpb.Task) int64 {
 	if interval == 0 || ledger.FindOffCellCheckpoint(task) != nil || ledger.GetResumePoint(task).GetWorkDone()/task.Spec.Power < interval {
 		return 0
 	}
-	return ledger.GetCheckpointBytes(task.Spec) * 1000 / (backlogIntervalCount * interval)
+	return ledger.EstimateFullCopyBytes(task) * 1000 / (backlogIntervalCount * interval)
 }
 
 func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {
@@ -135,16 +135,17 @@ func (m *Manager) computeShares(spec *ledgerpb.Spec, cell *ledger.Cell, poolPerc
 
 // chooseCheckpointInterval returns the shortest interval, not below the
 // requested one, that the backplanes can afford for a job on cell.
-func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
+func (m *Manager) chooseCheckpointInterval(task *ledgerpb.Task, cell *ledger.Cell) int64 {
+	spec := task.Spec
 	interval := lifecycle.GetDesiredInterval(spec)
 	if spec.StateBytes == 0 {
 		return interval
 	}
 	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell, sharedPoolPercent)
 	rate := min(localRate, remoteRate)
-	if ledger.GetCheckpointBytes(spec)*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
+	if ledger.EstimateFullCopyBytes(task)*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
 		return max(interval, 2*spec.Duration)
 	}
 	// A single checkpoint is best taken half way.
-	return max(interval, min(spec.Duration/2, lifecycle.ComputeDirtyBytes(spec)*1000/max(rate, guaranteedRate, 1)))
+	return max(interval, min(spec.Duration/2, ledger.EstimateDeltaBytes(task)*1000/max(rate, guaranteedRate, 1)))
 }

@@ -95,22 +95,23 @@ func (m *Manager) mayTakePoints(task *ledgerpb.Task) bool {
 
 func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePlan {
 	spec := task.Spec
-	plan := savePlan{checkpointInterval: m.chooseCheckpointInterval(spec, cell)}
+	plan := savePlan{checkpointInterval: m.chooseCheckpointInterval(task, cell)}
 	if plan.checkpointInterval == lifecycle.GetDesiredInterval(spec) || !m.mayTakePoints(task) || !m.HasStorageForPoints(task, cell.Name) {
 		return plan
 	}
 	plan = m.newLossModel(task, cell).chooseLevel()
 	if plan.checkpointInterval > lifecycle.GetDesiredInterval(spec) {
-		plan.localInterval = min(m.chooseLocalInterval(spec, cell), cmp.Or(plan.partnerInterval, plan.checkpointInterval))
+		plan.localInterval = min(m.chooseLocalInterval(task, cell), cmp.Or(plan.partnerInterval, plan.checkpointInterval))
 	}
 	return plan
 }
 
 // chooseLocalInterval returns Young's interval for resets, or the requested interval if that is shorter.
-// A capture is assumed to pause the job for as long as its dirty bytes take on the backplane.
-func (m *Manager) chooseLocalInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
+// Until it is measured, a capture is assumed to pause the job for as long as a delta takes on the backplane.
+func (m *Manager) chooseLocalInterval(task *ledgerpb.Task, cell *ledger.Cell) int64 {
+	spec := task.Spec
 	desired := lifecycle.GetDesiredInterval(spec)
-	captureTime := m.EstimateTransferTime(cell.Name, lifecycle.ComputeDirtyBytes(spec))
+	captureTime := cmp.Or(task.Recovery.GetPausedTime(), m.EstimateTransferTime(cell.Name, ledger.EstimateDeltaBytes(task)))
 	optimum := math.Sqrt(2 * float64(captureTime) * float64(cmp.Or(m.state.Policy().CellResetMtbf, DefaultCellResetMTBF)))
 	return max(int64(min(optimum, float64(cmp.Or(spec.CheckpointInterval, 2*spec.Duration)))), desired/maxLocalSpeedup)
 }
@@ -120,7 +121,7 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 	workDone := ledger.GetResumePoint(task).GetWorkDone()
 	cellMTBF, platformMTBF := float64(cmp.Or(policy.CellLossMtbf, DefaultCellLossMTBF)), float64(cmp.Or(policy.PlatformLossMtbf, DefaultPlatformLossMTBF))
 	model := &lossModel{
-		stateBytes: float64(ledger.GetCheckpointBytes(spec)), dirtyBytes: float64(lifecycle.ComputeDirtyBytes(spec)),
+		stateBytes: float64(ledger.EstimateFullCopyBytes(task)), dirtyBytes: float64(ledger.EstimateDeltaBytes(task)),
 		desiredInterval: float64(lifecycle.GetDesiredInterval(spec)), maxInterval: float64(max(2*spec.Duration, lifecycle.GetDesiredInterval(spec))),
 		remainingTime:   float64(spec.Duration - workDone/spec.Power),
 		offCellAge:      float64((workDone - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / spec.Power),
@@ -132,8 +133,8 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 		model.remainingTime = float64(spec.Duration)
 	}
 	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell, revocablePoolPercent)
-	model.localPrice = platform.traffic.computePrice(spec, max(localRate, guaranteedRate))
-	model.remotePrice = m.totalTraffic.computePrice(spec, max(remoteRate, guaranteedRate))
+	model.localPrice = platform.traffic.computePrice(task, max(localRate, guaranteedRate))
+	model.remotePrice = m.totalTraffic.computePrice(task, max(remoteRate, guaranteedRate))
 	for _, saved := range append(slices.Clip(ledger.GetPoints(task)), task.Checkpoint) {
 		for _, holder := range saved.GetHolders() {
 			model.hasRemoteCopy = model.hasRemoteCopy || m.isRemote(task, holder)
@@ -143,10 +144,10 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 	return model
 }
 
-// computePrice returns the price at which a job with the mean dirty bytes, that of spec included, sends bytesPerSecond.
-func (t periodicTraffic) computePrice(spec *ledgerpb.Spec, bytesPerSecond int64) float64 {
+// computePrice returns the price at which a job with the mean dirty bytes, those of task included, sends bytesPerSecond.
+func (t periodicTraffic) computePrice(task *ledgerpb.Task, bytesPerSecond int64) float64 {
 	// A job that rewrites nothing still pays for its first copy.
-	meanBytes := float64(t.dirtyBytes+max(lifecycle.ComputeDirtyBytes(spec), ledger.GetCheckpointBytes(spec)/100)) / float64(t.chargeCount+1)
+	meanBytes := float64(t.dirtyBytes+max(ledger.EstimateDeltaBytes(task), ledger.EstimateFullCopyBytes(task)/100)) / float64(t.chargeCount+1)
 	rate := float64(max(1, bytesPerSecond)) / 1000
 	return meanBytes / (2 * rate * rate)
 }

@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A full copy looks smaller than it is if it continues a failed transfer, so it counts as at least minFullCopyMillionths of the state.
+const minFullCopyMillionths = 100_000
+
+// RecordSaveCost sets the measurements of task, a new record, from the report of a version that is no handoff.
+// Each is the mean of the new sample and of the previous value.
+func (m *Manager) RecordSaveCost(task *ledgerpb.Task, report *ledgerpb.CheckpointReport) {
+	old, stateBytes := m.state.Task(task.Id), report.Checkpoint.GetContent().GetStateBytes()
+	if stateBytes <= 0 {
+		return
+	}
+	recovery := lifecycle.EditRecovery(task)
+	addSample := func(mean *int64, sample int64) { *mean = (cmp.Or(*mean, sample) + sample) / 2 }
+	if report.PausedTime > 0 {
+		addSample(&recovery.PausedTime, report.PausedTime)
+	}
+	receiverIndex := slices.IndexFunc(report.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell != old.Cell })
+	if receiverIndex < 0 || report.TransferredBytes <= 0 {
+		return
+	}
+	switch held := ledger.FindHeldCheckpoint(old, m.state.Object(old.Id), report.Receipts[receiverIndex].Cell); {
+	case !ledger.HasData(held.GetContent()):
+		addSample(&recovery.FullCopyMillionths, int64(min(max(1e6*float64(report.TransferredBytes)/float64(stateBytes), minFullCopyMillionths), 1e6)))
+	case held == ledger.FindOffCellCheckpoint(old):
+		addSample(&recovery.DeltaBytes, report.TransferredBytes)
+	}
+}
