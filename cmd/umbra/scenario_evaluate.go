@@ -16,6 +16,7 @@ import (
 func newScenarioEvaluateCommand() *cobra.Command {
 	var options evaluator.Options
 	var profilePath string
+	var copyRatios []string
 	command := &cobra.Command{
 		Use:   "evaluate FILE",
 		Short: "Run the planner over a scenario in virtual time, and print its goodput",
@@ -27,6 +28,13 @@ is started, and the only faults that count are those that kill or wipe cells.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.Delay < 0 || options.Delay > time.Minute {
 				return newUsageError("--delay is %v, expected 0 to 1m", options.Delay)
+			}
+			for _, text := range copyRatios {
+				ratio, err := evaluator.ParseCopyRatio(text)
+				if err != nil {
+					return newUsageError("--copy-ratios: %v", err)
+				}
+				options.CopyRatios = append(options.CopyRatios, ratio)
 			}
 			if profilePath != "" {
 				stopProfile, err := startCPUProfile(profilePath)
@@ -41,6 +49,7 @@ is started, and the only faults that count are those that kill or wipe cells.`,
 	}
 	command.Flags().DurationVar(&options.Delay, "delay", evaluator.DefaultDelay, "median delay of a message between the leader and an agent")
 	command.Flags().BoolVar(&options.SkipsGreedy, "no-greedy", false, "leave out the greedy baseline, which is slow with a large backlog")
+	command.Flags().StringSliceVar(&copyRatios, "copy-ratios", nil, "`FULL:DELTA` for each kind of state: bytes sent per byte of a first copy, and per rewritten byte (default: 1:1)")
 	command.Flags().StringVar(&profilePath, "cpu-profile", "", "write a CPU profile to this `file`")
 	addJSONFlag(command)
 	return command

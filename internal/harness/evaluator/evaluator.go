@@ -44,6 +44,8 @@ type Options struct {
 	Delay time.Duration
 	// SkipsGreedy leaves out the baseline, which sorts the whole backlog in each of its rounds.
 	SkipsGreedy bool
+	// CopyRatios gives each job one of these, in equal parts. Without any, states are incompressible.
+	CopyRatios []CopyRatio
 }
 
 // Evaluate runs the scenario at path.
@@ -56,6 +58,7 @@ func Evaluate(ctx context.Context, path string, options Options) (*Report, error
 	if err != nil {
 		return nil, err
 	}
+	run.copyRatios = options.CopyRatios
 	var (
 		group             errgroup.Group
 		bound             scenario.Bound
@@ -108,6 +111,7 @@ type run struct {
 	cellsByName map[string]*cell
 	network     network
 	links       []platformLinks
+	copyRatios  []CopyRatio
 	seenKeys    map[scenario.TaskKey]bool
 	client      client
 	statistics  *statistics

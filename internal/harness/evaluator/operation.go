@@ -50,7 +50,7 @@ func (c *cell) countMissingBytes(id uint64, missing *version) int64 {
 	for _, stored := range c.disk[id] {
 		share = min(share, math.Abs(missing.rewriteCount-stored.rewriteCount))
 	}
-	byteCount := int64(share*float64(missing.content.StateBytes)) + missing.content.ResultBytes + estimateOverheadBytes(missing.content)
+	byteCount := int64(c.run.computeSentShare(id, share)*float64(missing.content.StateBytes)) + missing.content.ResultBytes + estimateOverheadBytes(missing.content)
 	if len(c.disk[id]) == 0 {
 		byteCount += int64(missing.content.Sequence) * outputBytes
 	}
