@@ -9,19 +9,19 @@ import socket
 import tempfile
 import threading
 import unittest
-from base64 import b64decode
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
 from pathlib import Path
+from typing import Any
 from unittest import mock
 from urllib.parse import urlsplit
 
 import umbra
 from umbra._revocation import ServerIdentity, is_revoked
-from umbra._transfer import resolve_output_path
+from umbra._transfer import READ_OUTPUTS_CODEC, resolve_output_path
 from umbra._transport import Server
 
 SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(seconds=0.1), deadline=timedelta(hours=1), synthetic=True)
@@ -56,6 +56,18 @@ class UnreliableProxy:
                 byte_counts[source] += len(data)
                 (server if source is client else client).sendall(data)
             self.break_count += 1
+
+
+def corrupt_downloads(corrupt_data: Callable[[bytes], bytes]) -> AbstractContextManager[object]:
+    """Replace the data of each piece of an output as it arrives."""
+
+    def decode_response(content: bytes) -> dict[str, Any]:
+        piece = READ_OUTPUTS_CODEC.decode_response(content)
+        return piece | {"data": corrupt_data(bytes(piece.get("data", b"")))}
+
+    return mock.patch(
+        "umbra._transfer.READ_OUTPUTS_CODEC", replace(READ_OUTPUTS_CODEC, decode_response=decode_response)
+    )
 
 
 class ClientTest(unittest.TestCase):
@@ -263,13 +275,13 @@ class ClientTest(unittest.TestCase):
     def test_download_refuses_wrong_bytes_from_the_network_and_replaces_those_on_disk(self) -> None:
         content = self.produce_output("damaged")
         with (
-            mock.patch("umbra._transfer.b64decode", lambda text: b64decode(text).replace(b"7", b"8")),
+            corrupt_downloads(lambda data: data.replace(b"7", b"8")),
             self.assertRaisesRegex(umbra.UmbraError, "data_loss.*sha256"),
         ):
             self.client.download_outputs("damaged", self.directory)
         self.assertEqual(list(self.directory.iterdir()), [])
         with (
-            mock.patch("umbra._transfer.b64decode", return_value=b"wrong"),
+            corrupt_downloads(lambda _: b"wrong"),
             self.assertRaisesRegex(umbra.UmbraError, "does not start at offset 5"),
         ):
             self.client.download_outputs("damaged", self.directory)

@@ -3,8 +3,9 @@
 from collections.abc import Iterable, Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
 
+from umbra._codec import encode_json
 from umbra._model import Message, Task, TaskSpec
-from umbra._transport import Transport, UmbraError, encode_message
+from umbra._transport import Transport, UmbraError
 
 MAX_BATCH_REQUESTS = 256
 MAX_BATCH_BYTES = 1 << 20
@@ -36,7 +37,7 @@ def split_into_batches(requests: Iterable[Message], max_count: int = MAX_BATCH_R
     batch_bytes = 0
     for request in requests:
         batch.append(request)
-        batch_bytes += len(encode_message(request))
+        batch_bytes += len(encode_json(request))
         if len(batch) == max_count or batch_bytes >= MAX_BATCH_BYTES:
             yield batch
             batch, batch_bytes = [], 0
@@ -74,7 +75,7 @@ def submit_batch(transport: Transport, requests: list[Message], concurrency: int
         if retryable_error:
             raise retryable_error
 
-    request_bytes = len(encode_message({"requests": requests}))
+    request_bytes = len(encode_json({"requests": requests}))
     try:
         transport.call_until_complete(
             "TaskService/SubmitTaskBatch",

@@ -5,12 +5,12 @@ import json
 import tarfile
 import tempfile
 import time
-from base64 import b64decode, b64encode
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
 from umbra._batch import split_into_batches
+from umbra._codec import Schema, create_protobuf_codec
 from umbra._lock import hold_lock_file
 from umbra._model import Message, omit_unset
 from umbra._transport import Transport, UmbraError
@@ -26,6 +26,25 @@ MAX_OUTPUT_RANGES = 10_000
 TRANSFER_SILENCE_SECONDS = 30
 # The answer to the last part of an upload waits for the whole file to be replicated.
 MIN_REPLICATION_BYTES_PER_SECOND = 1e6
+
+# The field numbers are those of api/umbra/v1.
+ARTIFACT_POSITION: Schema = {1: ("name", str), 2: ("tenant", str), 3: ("offset", int)}
+UPLOAD_ARTIFACT_CODEC = create_protobuf_codec(
+    ARTIFACT_POSITION | {4: ("data", bytes)},
+    {1: ("nextOffset", int), 2: ("artifact", {3: ("sha256", str), 4: ("complete", bool), 9: ("isDirectory", bool)})},
+)
+READ_ARTIFACT_CODEC = create_protobuf_codec(ARTIFACT_POSITION, {1: ("data", bytes)})
+OUTPUT_RANGE: Schema = {1: ("name", str), 2: ("offset", int)}
+READ_OUTPUTS_CODEC = create_protobuf_codec(
+    {
+        1: ("requestId", str),
+        2: ("tenant", str),
+        3: ("ranges", OUTPUT_RANGE),
+        4: ("includeSha256", bool),
+        5: ("checkpointState", bool),
+    },
+    OUTPUT_RANGE | {3: ("data", bytes), 4: ("sha256", str)},
+)
 
 
 def upload_directory(transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None) -> None:
@@ -50,9 +69,9 @@ def upload_file(
         while not response["artifact"].get("complete"):
             replication_seconds = size / MIN_REPLICATION_BYTES_PER_SECOND if offset + len(part) == size else 0
             timeout = TRANSFER_SILENCE_SECONDS + replication_seconds
-            request = key | {"offset": offset, "data": b64encode(part).decode()}
+            request = key | {"offset": offset, "data": part}
             start_time = time.monotonic()
-            response = transport.call("ArtifactService/UploadArtifact", request, timeout)
+            response = transport.call("ArtifactService/UploadArtifact", request, timeout, codec=UPLOAD_ARTIFACT_CODEC)
             if (response["artifact"]["sha256"], response["artifact"].get("isDirectory", False)) != (
                 digest,
                 is_directory,
@@ -93,7 +112,7 @@ class FileDownload:
         self._partial_path.unlink()
         self.offset, self._is_resumed = 0, False
 
-    def append_data(self, data: bytes) -> None:
+    def append_data(self, data: bytes | memoryview) -> None:
         with self._partial_path.open("ab") as file:
             self.offset += file.write(data)
 
@@ -127,9 +146,12 @@ def download_artifact(transport: Transport, key: Message, path: Path) -> None:
         while not file.is_complete:
             file.append_data(b"")
             for response in transport.stream(
-                "ArtifactService/ReadArtifact", lambda: key | {"offset": file.offset}, TRANSFER_SILENCE_SECONDS
+                "ArtifactService/ReadArtifact",
+                lambda: key | {"offset": file.offset},
+                TRANSFER_SILENCE_SECONDS,
+                codec=READ_ARTIFACT_CODEC,
             ):
-                file.append_data(b64decode(response.get("data", "")))
+                file.append_data(response.get("data", b""))
             file.verify_content(artifact["sha256"])
 
 
@@ -163,7 +185,9 @@ def read_files(transport: Transport, request: Message, pending: deque[FileDownlo
     def get_request() -> Message:
         return request | {"ranges": [{"name": file.name, "offset": file.offset} for file in pending]}
 
-    for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
+    for piece in transport.stream(
+        "OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS, codec=READ_OUTPUTS_CODEC
+    ):
         while piece["name"] != pending[0].name:
             pending.popleft().verify_content(None)
         file = pending[0]
@@ -172,7 +196,7 @@ def read_files(transport: Transport, request: Message, pending: deque[FileDownlo
         if "sha256" in piece:
             pending.popleft().verify_content(piece["sha256"])
         else:
-            file.append_data(b64decode(piece.get("data", "")))
+            file.append_data(piece.get("data", b""))
     while pending:
         pending.popleft().verify_content(None)
 

@@ -1,4 +1,4 @@
-"""Connect JSON over HTTP/1.1, with failover and retries."""
+"""Connect over HTTP/1.1, with failover and retries."""
 
 import json
 import math
@@ -18,6 +18,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from umbra._codec import JSON_CODEC, Codec
 from umbra._model import Message
 from umbra._revocation import RevocationChecker, read_server_identity
 
@@ -152,10 +153,6 @@ def read_exactly(response: HTTPResponse, byte_count: int) -> bytes:
     return data
 
 
-def encode_message(message: Message) -> bytes:
-    return json.dumps(message, allow_nan=False).encode()
-
-
 class Transport:
     """Calls whichever server answers. It is safe to share between threads, and to use after a fork."""
 
@@ -184,9 +181,16 @@ class Transport:
         for server in self._servers:
             server.close()
 
-    def call(self, method: str, request: Message, silence_timeout: float = 2, deadline: float = math.inf) -> Message:
+    def call(
+        self,
+        method: str,
+        request: Message,
+        silence_timeout: float = 2,
+        deadline: float = math.inf,
+        codec: Codec = JSON_CODEC,
+    ) -> Message:
         """Return the response of a unary method. After deadline, a time.monotonic value, a retry is a TimeoutError."""
-        return self.call_until_complete(method, lambda: request, lambda _: None, silence_timeout, deadline)
+        return self.call_until_complete(method, lambda: request, lambda _: None, silence_timeout, deadline, codec)
 
     def call_until_complete(
         self,
@@ -195,18 +199,19 @@ class Transport:
         handle_response: Callable[[Message], None],
         silence_timeout: float = 2,
         deadline: float = math.inf,
+        codec: Codec = JSON_CODEC,
     ) -> Message:
         """Like call, and also retry with a new request while handle_response raises a retryable UmbraError."""
         headers = {
             "Authorization": self._authorization,
-            "Content-Type": "application/json",
+            "Content-Type": f"application/{codec.name}",
             "Idempotency-Key": str(uuid.uuid4()),
         }
 
         def attempt(server: Server, timeout: float) -> Iterator[Message]:
-            with server.post(method, headers, encode_message(get_request()), timeout) as response:
+            with server.post(method, headers, codec.encode_request(get_request()), timeout) as response:
                 content = response.read()
-            message = json.loads(content)
+            message = codec.decode_response(content)
             handle_response(message)
             yield message
 
@@ -214,24 +219,29 @@ class Transport:
         return message
 
     def stream(
-        self, method: str, get_request: Callable[[], Message], silence_timeout: float, deadline: float = math.inf
+        self,
+        method: str,
+        get_request: Callable[[], Message],
+        silence_timeout: float,
+        deadline: float = math.inf,
+        codec: Codec = JSON_CODEC,
     ) -> Generator[Message, None, None]:
         """Yield the responses of a streaming method. After a break, get_request says where to resume."""
-        headers = {"Authorization": self._authorization, "Content-Type": "application/connect+json"}
+        headers = {"Authorization": self._authorization, "Content-Type": f"application/connect+{codec.name}"}
 
         def attempt(server: Server, timeout: float) -> Iterator[Message]:
-            body = encode_message(get_request())
+            body = codec.encode_request(get_request())
             with server.post(method, headers, ENVELOPE_HEADER.pack(0, len(body)) + body, timeout) as response:
                 while True:
                     flags, length = ENVELOPE_HEADER.unpack(read_exactly(response, ENVELOPE_HEADER.size))
                     if length > MAX_MESSAGE_BYTES:
                         raise UmbraError("internal", f"a message has {length} bytes, above {MAX_MESSAGE_BYTES}")
-                    message = json.loads(read_exactly(response, length))
+                    content = read_exactly(response, length)
                     if flags & END_OF_STREAM_FLAG:
                         response.read()
                         break
-                    yield message
-            if error := message.get("error"):
+                    yield codec.decode_response(content)
+            if error := json.loads(content).get("error"):
                 raise UmbraError(error.get("code", "unknown"), error.get("message", ""))
 
         return self._retry(attempt, silence_timeout, deadline)
