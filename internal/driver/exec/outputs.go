@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"unicode"
 
+	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -44,7 +45,7 @@ var (
 )
 
 // outputSet is the outputs directory of a job. An output is spooled to the scratch directory, and is staged
-// by its rename, so the outputs directory holds only complete files. The agent decides which of them a version holds.
+// by a hard link, so the outputs directory holds only complete files. The agent decides which of them a version holds.
 type outputSet struct {
 	directory      string
 	spoolDirectory string
@@ -97,23 +98,33 @@ func (s *outputSet) stageOutput(ctx context.Context, name string, content io.Rea
 	if err != nil {
 		return nil, err
 	}
-	output := &umbrav1.Output{Name: name}
+	defer os.Remove(file.Name())
+	output, err := s.copyContent(ctx, name, file, content)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return output, err
+	}
+	return output, s.addOutput(file.Name(), output)
+}
+
+// copyContent copies content to destination within the quota, and describes it as the output with the given name.
+func (s *outputSet) copyContent(ctx context.Context, name string, destination io.Writer, content io.Reader) (output *umbrav1.Output, err error) {
+	output = &umbrav1.Output{Name: name}
 	defer func() { s.spooledBytes.Add(-output.SizeBytes) }()
-	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = s.addFile(file.Name(), output)
-	}
-	if err != nil {
-		os.Remove(file.Name())
-	}
-	if errors.Is(err, fs.ErrExist) {
-		err = s.compareWithExisting(output)
-	}
+	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, destination}))
 	return output, err
 }
 
-// addFile renames the spool file of output. Its error is fs.ErrExist if the name, or a directory of it, is taken.
-func (s *outputSet) addFile(spoolPath string, output *umbrav1.Output) error {
+// addOutput stages the file at path as output, unless that exists with the same content.
+func (s *outputSet) addOutput(path string, output *umbrav1.Output) error {
+	err := s.linkFile(path, output)
+	if errors.Is(err, fs.ErrExist) {
+		return s.compareWithExisting(output)
+	}
+	return err
+}
+
+// linkFile gives the file at sourcePath the name of output. Its error is fs.ErrExist if the name, or a directory of it, is taken.
+func (s *outputSet) linkFile(sourcePath string, output *umbrav1.Output) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target := filepath.Join(s.directory, output.Name)
@@ -127,7 +138,10 @@ func (s *outputSet) addFile(spoolPath string, output *umbrav1.Output) error {
 	case len(s.staged) >= maxUncommittedCount:
 		return fmt.Errorf("%w: more than %d outputs in one checkpoint", errOutputLimit, maxUncommittedCount)
 	}
-	if err := s.createInDirectory(path.Dir(output.Name), output.SizeBytes, func() error { return os.Rename(spoolPath, target) }); err != nil {
+	createLink := func() error {
+		return os.NewSyscallError("linkat", unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, target, unix.AT_SYMLINK_FOLLOW))
+	}
+	if err := s.createInDirectory(path.Dir(output.Name), output.SizeBytes, createLink); err != nil {
 		return err
 	}
 	s.staged = append(s.staged, output)
@@ -179,10 +193,10 @@ func (s *outputSet) createInDirectory(name string, sizeBytes int64, create func(
 
 // spoolWriter bounds the bytes of all spooled files together.
 type spoolWriter struct {
-	ctx    context.Context
-	set    *outputSet
-	output *umbrav1.Output
-	file   *os.File
+	ctx         context.Context
+	set         *outputSet
+	output      *umbrav1.Output
+	destination io.Writer
 }
 
 func (w *spoolWriter) Write(data []byte) (int, error) {
@@ -193,7 +207,7 @@ func (w *spoolWriter) Write(data []byte) (int, error) {
 	if w.ctx.Err() != nil {
 		return 0, context.Cause(w.ctx)
 	}
-	return w.file.Write(data)
+	return w.destination.Write(data)
 }
 
 func computeDigest(content io.Reader) (string, error) {
@@ -299,14 +313,34 @@ func (s *outputSet) stageFile(ctx context.Context, state stateView, name string,
 	if !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%q is not a regular file", name)
 	}
-	file, err := state.Open(name)
+	file, err := state.openFile(name)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	output, err := s.stageOutput(ctx, name, file)
+	var output *umbrav1.Output
+	if info.Sys().(*syscall.Stat_t).Nlink == 1 {
+		output, err = s.adoptFile(ctx, name, file)
+	} else { // Outputs never share an inode.
+		output, err = s.stageOutput(ctx, name, file)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("output %.300q: %w", name, err)
 	}
 	return output, nil
+}
+
+// adoptFile is stageOutput without a copy, for a file that no process can write any more.
+func (s *outputSet) adoptFile(ctx context.Context, name string, file *os.File) (*umbrav1.Output, error) {
+	if err := validateOutputName(name); err != nil {
+		return nil, err
+	}
+	output, err := s.copyContent(ctx, name, io.Discard, file)
+	if err == nil {
+		err = file.Chmod(0o600) // as a spool file has
+	}
+	if err != nil {
+		return nil, err
+	}
+	return output, s.addOutput(fmt.Sprint("/proc/self/fd/", file.Fd()), output)
 }

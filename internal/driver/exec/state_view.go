@@ -19,6 +19,14 @@ const maxSymlinkCount = 40
 type stateView struct{ root *os.Root }
 
 func (v stateView) Open(name string) (fs.File, error) {
+	file, err := v.openFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (v stateView) openFile(name string) (*os.File, error) {
 	resolved, err := v.resolvePath(name)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: err}

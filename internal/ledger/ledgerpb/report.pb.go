@@ -1257,6 +1257,8 @@ type CheckpointReport struct {
 	TransferredBytes int64 `protobuf:"varint,5,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Asks only to record a recovery point. A handoff becomes one if its chain is too short for an acknowledgement.
 	IsRecoveryPoint bool `protobuf:"varint,60,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
+	// For how long the capture stopped the job; 0 for a synthetic one.
+	PausedTime int64 `protobuf:"varint,480,opt,name=paused_time,json=pausedTime,proto3" json:"paused_time,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1333,6 +1335,13 @@ func (x *CheckpointReport) GetIsRecoveryPoint() bool {
 		return x.IsRecoveryPoint
 	}
 	return false
+}
+
+func (x *CheckpointReport) GetPausedTime() int64 {
+	if x != nil {
+		return x.PausedTime
+	}
+	return 0
 }
 
 func (x *CheckpointReport) GetUsage() *Usage {
@@ -2514,7 +2523,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"3\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xda\x02\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xfc\x02\n" +
 	"\x10CheckpointReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x128\n" +
 	"\n" +
@@ -2523,7 +2532,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\breceipts\x18\x03 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12!\n" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
-	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
+	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12 \n" +
+	"\vpaused_time\x18\xe0\x03 \x01(\x03R\n" +
+	"pausedTime\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xb2\x05\n" +
 	"\n" +
 	"ExitReport\x122\n" +
