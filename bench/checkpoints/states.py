@@ -96,6 +96,7 @@ def generate_raster(directory: Path, size_bytes: int) -> Update:
         pixels = np.memmap(path, np.uint16, "r+").reshape(-1, width)
         window = pixels[len(pixels) // 3 :, width // 3 :][: len(pixels) // 10, : width // 10]
         window += 300
+        path.touch()  # tmpfs does not update the time for a store through mmap, and rsync and restic would skip the file.
         return window.nbytes
 
     write_blocks(path, map(generate_block, range(size_bytes // BLOCK_BYTES)))

@@ -1866,6 +1866,27 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedTime))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DeltaBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeltaBytes))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FullCopyMillionths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullCopyMillionths))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FailedResumeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedResumeCount))
 		i--
@@ -5026,6 +5047,15 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.FailedResumeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedResumeCount))
+	}
+	if m.FullCopyMillionths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FullCopyMillionths))
+	}
+	if m.DeltaBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeltaBytes))
+	}
+	if m.PausedTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11133,6 +11163,63 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailedResumeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullCopyMillionths", wireType)
+			}
+			m.FullCopyMillionths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullCopyMillionths |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeltaBytes", wireType)
+			}
+			m.DeltaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeltaBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 482:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedTime", wireType)
+			}
+			m.PausedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
