@@ -58,16 +58,27 @@ func (f ProgressFunc) report(doneBytes, totalBytes int64) {
 	}
 }
 
+// TriggeringArtifact, as the artifact of a scheduled task's input, stands for the one that has caused the run.
+const TriggeringArtifact = "$artifact"
+
+// UploadOption changes the creation of an artifact.
+type UploadOption func(*umbrav1.CreateArtifactRequest)
+
+// WithLabels gives an artifact labels, by which it triggers schedules.
+func WithLabels(labels map[string]string) UploadOption {
+	return func(request *umbrav1.CreateArtifactRequest) { request.Labels = labels }
+}
+
 // UploadArtifact stores content under name, and returns once it has three
 // verified copies. It continues an earlier upload of the same content, and does
 // nothing if that is complete. tenant may be empty for a tenant's token.
-func (c *Client) UploadArtifact(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
-	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes}, content, onProgress)
+func (c *Client) UploadArtifact(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc, options ...UploadOption) (*umbrav1.Artifact, error) {
+	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes}, content, onProgress, options)
 }
 
 // UploadDirectory is UploadArtifact for a tree, such as an os.DirFS, which a job then sees as a directory.
 // It omits FIFOs, sockets and devices.
-func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree fs.FS, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
+func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree fs.FS, onProgress ProgressFunc, options ...UploadOption) (*umbrav1.Artifact, error) {
 	file, err := os.CreateTemp("", "umbra-*.tar")
 	if err != nil {
 		return nil, err
@@ -82,15 +93,18 @@ func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree 
 	if err != nil {
 		return nil, err
 	}
-	return c.UploadArchive(ctx, tenant, name, file, sizeBytes, onProgress)
+	return c.UploadArchive(ctx, tenant, name, file, sizeBytes, onProgress, options...)
 }
 
 // UploadArchive is UploadDirectory for a tar archive, plain or compressed with gzip.
-func (c *Client) UploadArchive(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
-	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes, IsDirectory: true}, content, onProgress)
+func (c *Client) UploadArchive(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc, options ...UploadOption) (*umbrav1.Artifact, error) {
+	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes, IsDirectory: true}, content, onProgress, options)
 }
 
-func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifactRequest, content io.ReaderAt, onProgress ProgressFunc) (_ *umbrav1.Artifact, err error) {
+func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifactRequest, content io.ReaderAt, onProgress ProgressFunc, options []UploadOption) (_ *umbrav1.Artifact, err error) {
+	for _, apply := range options {
+		apply(create)
+	}
 	sizeBytes := create.SizeBytes
 	hasher := sha256.New()
 	if _, err := io.Copy(contextWriter{ctx, hasher}, io.NewSectionReader(content, 0, sizeBytes)); err != nil {

@@ -47,6 +47,8 @@ type Options struct {
 type Client struct {
 	Tasks     umbrav1.TaskServiceClient
 	Platforms umbrav1.PlatformServiceClient
+	Schedules umbrav1.ScheduleServiceClient
+	Webhooks  umbrav1.WebhookServiceClient
 	Fleet     umbrav1.FleetServiceClient
 	Telemetry umbrav1.TelemetryServiceClient
 	Cluster   umbrav1.ClusterServiceClient
@@ -98,6 +100,8 @@ func (c *Client) WithToken(token string) *Client {
 	derived := &Client{pool: c.pool, token: NewTokenOption(token), tokenRoutes: &tokenRoutes{}, retryTimeout: c.retryTimeout}
 	derived.Tasks = umbrav1.NewTaskServiceClient(derived)
 	derived.Platforms = umbrav1.NewPlatformServiceClient(derived)
+	derived.Schedules = umbrav1.NewScheduleServiceClient(derived)
+	derived.Webhooks = umbrav1.NewWebhookServiceClient(derived)
 	derived.Fleet = umbrav1.NewFleetServiceClient(derived)
 	derived.Telemetry = umbrav1.NewTelemetryServiceClient(derived)
 	derived.Cluster = umbrav1.NewClusterServiceClient(derived)

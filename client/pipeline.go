@@ -55,8 +55,34 @@ func (c *Client) WaitMatching(ctx context.Context, filter *umbrav1.TaskFilter, o
 	return c.WaitMany(ctx, filter.GetTenant(), requestIDs, onChange)
 }
 
-// orderRequests returns the indexes of the requests that depend on none of the others, and those of the rest, each after its dependencies.
-func orderRequests(requests []*umbrav1.SubmitTaskRequest) (independent, dependent []int, err error) {
+// AddPrefix renames requests, with their groups and their references to each other. Their inputs keep their paths.
+func AddPrefix(requests []*umbrav1.SubmitTaskRequest, prefix string) {
+	isRenamed := map[string]bool{}
+	for _, request := range requests {
+		isRenamed[request.RequestId] = true
+	}
+	for _, request := range requests {
+		spec := request.Spec
+		request.RequestId = prefix + request.RequestId
+		if spec.Group != "" {
+			spec.Group = prefix + spec.Group
+		}
+		for index, requestID := range spec.DependsOn {
+			if isRenamed[requestID] {
+				spec.DependsOn[index] = prefix + requestID
+			}
+		}
+		for _, input := range spec.Inputs {
+			if isRenamed[input.Task] {
+				input.Path = cmp.Or(input.Path, input.Task)
+				input.Task = prefix + input.Task
+			}
+		}
+	}
+}
+
+// OrderRequests returns the indexes of the requests that depend on none of the others, and those of the rest, each after its dependencies.
+func OrderRequests(requests []*umbrav1.SubmitTaskRequest) (independent, dependent []int, err error) {
 	type taskKey struct{ tenant, requestID string }
 	indexes, edges := map[taskKey]int{}, make([][]int, len(requests))
 	for index, request := range requests {

@@ -60,7 +60,7 @@ type bulkSubmission struct {
 // or a failed batch, it stops and returns that error, which is also the result of each request without an answer.
 func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) ([]SubmitResult, error) {
 	results := make([]SubmitResult, len(requests))
-	independent, dependent, err := orderRequests(requests)
+	independent, dependent, err := OrderRequests(requests)
 	bulk := &bulkSubmission{Client: c, requests: requests, results: results}
 	for index, request := range requests {
 		results[index].Err = checkEncoding(request)

@@ -23,6 +23,7 @@ func newArtifactCommand() *cobra.Command {
 func newArtifactUploadCommand() *cobra.Command {
 	var name string
 	var isArchive bool
+	var labels map[string]string
 	command := &cobra.Command{
 		Use:     "upload PATH",
 		Short:   "Store a file or a directory on three cells; run it again to resume",
@@ -30,17 +31,18 @@ func newArtifactUploadCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			onProgress, eraseProgress := startTransferProgress(command)
-			artifact, err := uploadPath(command.Context(), cluster, arguments[0], name, isArchive, onProgress)
+			artifact, err := uploadPath(command.Context(), cluster, arguments[0], name, isArchive, onProgress, client.WithLabels(labels))
 			eraseProgress()
 			return printArtifact(command, artifact, err)
 		}),
 	}
 	command.Flags().StringVar(&name, "name", "", "name of the artifact (default: the last element of the path)")
 	command.Flags().BoolVar(&isArchive, "unpack", false, "the file is a .tar or .tar.gz archive, which jobs see as a directory")
+	addPairsFlag(command, &labels, "label", "label by which the artifact triggers schedules")
 	return command
 }
 
-func uploadPath(ctx context.Context, cluster *connection, localPath, name string, isArchive bool, onProgress client.ProgressFunc) (*umbrav1.Artifact, error) {
+func uploadPath(ctx context.Context, cluster *connection, localPath, name string, isArchive bool, onProgress client.ProgressFunc, options ...client.UploadOption) (*umbrav1.Artifact, error) {
 	info, err := os.Stat(localPath)
 	if err != nil {
 		return nil, err
@@ -51,7 +53,7 @@ func uploadPath(ctx context.Context, cluster *connection, localPath, name string
 	}
 	name = cmp.Or(name, filepath.Base(absolutePath))
 	if info.IsDir() {
-		return cluster.UploadDirectory(ctx, cluster.tenant, name, localTree(localPath), onProgress)
+		return cluster.UploadDirectory(ctx, cluster.tenant, name, localTree(localPath), onProgress, options...)
 	} else if !info.Mode().IsRegular() {
 		return nil, newUsageError("%s is neither a regular file nor a directory", localPath)
 	}
@@ -61,9 +63,9 @@ func uploadPath(ctx context.Context, cluster *connection, localPath, name string
 	}
 	defer file.Close()
 	if isArchive {
-		return cluster.UploadArchive(ctx, cluster.tenant, name, file, info.Size(), onProgress)
+		return cluster.UploadArchive(ctx, cluster.tenant, name, file, info.Size(), onProgress, options...)
 	}
-	return cluster.UploadArtifact(ctx, cluster.tenant, name, file, info.Size(), onProgress)
+	return cluster.UploadArtifact(ctx, cluster.tenant, name, file, info.Size(), onProgress, options...)
 }
 
 func newArtifactDownloadCommand() *cobra.Command {
@@ -143,6 +145,7 @@ func printArtifact(command *cobra.Command, artifact *umbrav1.Artifact, err error
 		rows.addField("State", formatArtifactState(artifact))
 		rows.addField("Size", units.FormatBytes(artifact.SizeBytes))
 		rows.addField("SHA-256", artifact.Sha256)
+		rows.addField("Labels", formatLabels(artifact.Labels))
 		rows.addField("Copies", strings.Join(artifact.Holders, ", "))
 		rows.addField("Expires", formatTime(artifact.ExpiresAt))
 		rows.addField("Pinned until", formatTime(artifact.PinnedUntil))

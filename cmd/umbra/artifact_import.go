@@ -27,6 +27,7 @@ const registryScheme = "docker://"
 type artifactImport struct {
 	name, architecture string
 	isArchive          bool
+	labels             map[string]string
 
 	cluster    *connection
 	onProgress client.ProgressFunc
@@ -57,6 +58,7 @@ AWS_SECRET_ACCESS_KEY or ~/.aws/credentials. A registry uses the credentials of
 	command.Flags().StringVar(&options.name, "name", "", "name of the artifact (default: the last element of the source)")
 	command.Flags().BoolVar(&options.isArchive, "unpack", false, "the object or the input is a .tar or .tar.gz archive, which jobs see as a directory")
 	command.Flags().StringVar(&options.architecture, "architecture", "amd64", "the image to take if the registry has several, such as arm64")
+	addPairsFlag(command, &options.labels, "label", "label by which the artifact triggers schedules")
 	return command
 }
 
@@ -141,7 +143,7 @@ func (i artifactImport) uploadSpooled(ctx context.Context, writeContent func(io.
 
 func (i artifactImport) uploadContent(ctx context.Context, content io.ReaderAt, sizeBytes int64) (*umbrav1.Artifact, error) {
 	if i.isArchive {
-		return i.cluster.UploadArchive(ctx, i.cluster.tenant, i.name, content, sizeBytes, i.onProgress)
+		return i.cluster.UploadArchive(ctx, i.cluster.tenant, i.name, content, sizeBytes, i.onProgress, client.WithLabels(i.labels))
 	}
-	return i.cluster.UploadArtifact(ctx, i.cluster.tenant, i.name, content, sizeBytes, i.onProgress)
+	return i.cluster.UploadArtifact(ctx, i.cluster.tenant, i.name, content, sizeBytes, i.onProgress, client.WithLabels(i.labels))
 }

@@ -64,6 +64,10 @@ func newPolicyCommand() *cobra.Command {
 		update.HistoryLimitBytes = &byteCount
 		return err
 	})
+	command.Flags().Func("webhook-origins", "the only `origins` to which webhooks go, such as https://hooks.example.com, separated by commas; \"\" for none", func(text string) error {
+		update.WebhookOrigins = &umbrav1.OriginList{Origins: append(update.WebhookOrigins.GetOrigins(), strings.Fields(strings.ReplaceAll(text, ",", " "))...)}
+		return nil
+	})
 	for _, setting := range listPolicyDurations(update) {
 		command.Flags().Func(setting.flagName, strings.ToLower(setting.label)+", as a `duration`", func(text string) error {
 			duration, err := units.ParseDuration(text)
@@ -96,6 +100,7 @@ func addPolicyRows(rows *table, policy *umbrav1.Policy) {
 	}
 	rows.addField("Approval threshold", threshold)
 	rows.addField("History of a tenant on a shard", units.FormatBytes(policy.GetHistoryLimitBytes()))
+	rows.addField("Origins of webhooks", strings.Join(policy.WebhookOrigins.GetOrigins(), ", "))
 	for _, setting := range listPolicyDurations(policy) {
 		rows.addField(setting.label, units.FormatDuration((*setting.field).AsDuration()))
 	}

@@ -62,7 +62,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	}
 	root.SetOut(stdout)
 	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
-	addSection(root, "For tenants and approvers:", newRunCommand(), newTaskCommand(), newArtifactCommand(), newPlatformCommand(), newJobCommand())
+	addSection(root, "For tenants and approvers:", newRunCommand(), newTaskCommand(), newArtifactCommand(), newScheduleCommand(), newWebhookCommand(), newPlatformCommand(), newJobCommand())
 	addSection(root, "For operators:", newCellCommand(), newLimitCommand(), newLinkCommand(), newTenantCommand(), newTokenCommand(), newBackupCommand(), newClusterCommand())
 	addSection(root, "Processes:", newServerCommand(), newAgentCommand(), newSimulatorCommand())
 	addSection(root, "Development and evaluation:", newDemoCommand(), newDevCommand(), newBenchCommand(), newScenarioCommand())

@@ -45,7 +45,7 @@ was rejected, and with --failure-files those that its --keep-on-failure names.`,
 				if err != nil {
 					return newUsageError("%v", err)
 				}
-				outputDirectory, downloadFiles = ".", outputExporter{cluster, destination, &umbrav1.ReadOutputsRequest{CheckpointState: isState}}.exportFiles
+				outputDirectory, downloadFiles = ".", outputExporter{cluster, destination, &umbrav1.ReadOutputsRequest{CheckpointState: isState, FailureFiles: isFailure}}.exportFiles
 			}
 			if len(arguments) == 0 || !filter.isEmpty() {
 				tasks, err := selectTasks(command, cluster, arguments, filter)

@@ -54,6 +54,7 @@ func addTaskSourceFlags(command *cobra.Command, setDefaults ...func(*taskfile.Ta
 	return func(arguments []string) ([]*taskfile.Task, error) {
 		var jobCommand []string
 		if dash := command.ArgsLenAtDash(); dash >= 0 {
+			dash -= flags.NArg() - len(arguments) // The command may have taken leading arguments.
 			arguments, jobCommand = arguments[:dash], arguments[dash:]
 		}
 		tasks, err := awaitTaskFiles(command.Context(), command.InOrStdin(), append(*paths, arguments...))

@@ -289,6 +289,7 @@ func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 		cell.objectIDs.Add(object.Id)
 	}
 	s.indexUnsavedLogs(old, object)
+	s.indexArrival(old, object)
 	switch {
 	case object != nil:
 		s.objects[object.Id] = object

@@ -36,6 +36,7 @@ type State struct {
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
 	artifactIDs map[tenantKey]uint64
+	arrivals    btree.Map[string, *ledgerpb.Object]
 	// logObjectIDs holds, by cell name, the objects whose UnsavedLogs name the cell.
 	logObjectIDs map[string]IDSet
 	cells        hashindex.Names[Cell]

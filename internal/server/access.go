@@ -58,6 +58,8 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.v1.TaskService/ApproveTask":     roleApprover | roleOperator,
 	"/umbra.v1.PlatformService/":            taskReaders,
 	"/umbra.v1.ArtifactService/":            taskWriters,
+	"/umbra.v1.ScheduleService/":            taskWriters,
+	"/umbra.v1.WebhookService/":             taskWriters,
 	"/umbra.v1.OutputService/":              taskWriters,
 	"/umbra.v1.TenantService/GetTenant":     taskWriters,
 	"/umbra.v1.TenantService/":              roleOperator,

@@ -40,10 +40,10 @@ import (
 var expectedAccess = map[string]string{
 	"anonymous": "",
 	"tenant": "SubmitTask SubmitTaskArray LockTaskArrays CancelTasks UpdateTask RequeueTask SubmitTasks SubmitTaskBatch PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks GetRoutes " +
-		"ArtifactService OutputService GetTenant GetIdentity",
-	"approver":  "GetTask ExplainTask ListDecisions ListTasks WatchTasks GetRoutes ApproveTask GetIdentity",
+		"ArtifactService OutputService ScheduleService WebhookService PlatformService GetTenant GetIdentity",
+	"approver":  "GetTask ExplainTask ListDecisions ListTasks WatchTasks GetRoutes ApproveTask PlatformService GetIdentity",
 	"publisher": "PublishTelemetry GetIdentity",
-	"operator": "TaskService ArtifactService OutputService TenantService TokenService FleetService PolicyService " +
+	"operator": "TaskService ArtifactService OutputService PlatformService ScheduleService WebhookService TenantService TokenService FleetService PolicyService " +
 		"ClusterService BackupService TelemetryService",
 	"monitor":  "GetIdentity",
 	"join":     "Join",
@@ -288,7 +288,7 @@ func TestEveryTenantMethodRefusesAnotherTenantsName(t *testing.T) {
 	for service, info := range c.nodes["s0"].server.gateway.GetServiceInfo() {
 		for _, method := range info.Methods {
 			path := "/" + service + "/" + method.Name
-			if allowed := cmp.Or(allowedRoles[path], allowedRoles["/"+service+"/"]); allowed == everyone || allowed&roleTenant == 0 || method.Name == "GetIdentity" || method.Name == "GetRoutes" {
+			if allowed := cmp.Or(allowedRoles[path], allowedRoles["/"+service+"/"]); allowed == everyone || allowed&roleTenant == 0 || slices.Contains([]string{"GetIdentity", "GetRoutes", "ListPlatforms"}, method.Name) {
 				continue
 			}
 			descriptor := require.Value(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name))).(protoreflect.MethodDescriptor)

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -85,6 +86,7 @@ func newArtifactAudit(ctx context.Context, key *shardpb.ArtifactKey) *ledgerpb.A
 func convertArtifact(object *ledgerpb.Object) *umbrav1.Artifact {
 	artifact := &umbrav1.Artifact{
 		Name: object.Name, SizeBytes: object.ReservedBytes, Sha256: object.Digest, Complete: object.Content != nil, IsDirectory: object.IsDirectory,
+		Labels:      ledger.ToLabelMap(object.Labels),
 		CreatedAt:   convert.ToTimestamp(object.CreatedAt),
 		ExpiresAt:   convert.ToTimestamp(max(object.ExpiresAt, object.PinnedUntil)),
 		PinnedUntil: convert.ToTimestamp(object.PinnedUntil),
@@ -104,6 +106,7 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	}
 	var checker convert.Checker
 	checker.CheckRange("size_bytes", request.SizeBytes, checkpoint.MaxTreeBytes)
+	labels := checker.ConvertArtifactLabels("labels", request.Labels)
 	digest, err := hex.DecodeString(request.Sha256)
 	if err != nil || len(digest) != sha256.Size {
 		checker.Fail("sha256", "is %.80q, expected %d hexadecimal digits", request.Sha256, 2*sha256.Size)
@@ -111,7 +114,7 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	create := &ledgerpb.CreateArtifact{IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest)}
+	create := &ledgerpb.CreateArtifact{IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest), Labels: labels}
 	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
 	if err != nil {
 		return nil, err

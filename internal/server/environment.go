@@ -23,14 +23,20 @@ func (s *directoryCache) convertTask(origin *caller, task *ledgerpb.Task, now in
 	}
 	if exec := spec.GetExec(); len(exec.GetSecrets()) > 0 || len(exec.GetEnv()) > 0 && !isTenant {
 		spec = ledger.CopyMessage(spec)
-		spec.Exec = submission.ReplaceValues(exec, redactedValue)
-		if isTenant {
-			spec.Exec.Env = exec.Env
-		}
+		spec.Exec = redactValues(origin, exec)
 	}
 	converted = convert.ToAPITaskWithoutSpec(task, now)
 	converted.Spec = convert.ToAPISpec(spec)
 	return converted, err
+}
+
+// redactValues returns a copy of exec with the values that origin may see.
+func redactValues(origin *caller, exec *umbrav1.ExecJob) *umbrav1.ExecJob {
+	redacted := submission.ReplaceValues(exec, redactedValue)
+	if origin.role == roleTenant {
+		redacted.Env = exec.Env
+	}
+	return redacted
 }
 
 // openScheduledTask returns task as its cell needs it. A task whose values are lost gets

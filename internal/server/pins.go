@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+	"github.com/kobalt-orbital/umbra/internal/server/recurrence"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -41,7 +42,7 @@ type inputUsage struct {
 	isIncomplete bool
 }
 
-// scanInputs reads the unfinished tasks of tenant, or of all if it is empty.
+// scanInputs reads the unfinished tasks and the schedules of tenant, or of all if it is empty.
 func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage, error) {
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: &storepb.TaskFilter{
 		Tenant: tenant, HasInputs: true, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED},
@@ -52,7 +53,7 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 	}
 	usage := &inputUsage{deadlines: map[artifactName]int64{}, decidedThroughTime: planner.Never}
 	var mutex sync.Mutex
-	return usage, shardclient.ForEachShard(s.loadView().ShardCount, func(shard uint32) error {
+	err := shardclient.ForEachShard(s.loadView().ShardCount, func(shard uint32) error {
 		return s.shards.QueryEveryPage(ctx, shard, query, func(page *shardpb.QueryResult) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -66,6 +67,16 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 			}
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	scheduled, err := recurrence.ListArtifacts(ctx, s.shards, tenant)
+	for owner, names := range scheduled {
+		for _, name := range names {
+			usage.deadlines[artifactName{owner, name}] = scheduledPinTime
+		}
+	}
+	return usage, err
 }
 
 // pinUsedArtifacts pins the inputs of every unfinished task. A restore can lose a pin, or repeat a requeue without one.

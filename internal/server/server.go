@@ -39,6 +39,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/balance"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
+	"github.com/kobalt-orbital/umbra/internal/server/recurrence"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -168,6 +169,8 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(foreignCellSweepInterval, (&foreignCellSweeper{localReplicas: s.localReplicas}).sweepShards)
 	s.startLoop(cancellationIntentInterval, s.deliverCancellations)
 	s.startLoop(pinSweepInterval, s.sweepPins)
+	s.startLoop(recurrence.RoundInterval, s.advanceSchedules)
+	s.loops.Go(func() { s.newWebhooks().DeliverEvents(s.lifetime, s.leadsFirstShard) })
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
 	s.startLoop(quota.RoundInterval, s.escrow.ReconcileShards)
 	s.logger.Info("server started", "address", s.listener.Addr().String(), "shards", s.router.ListShards())
@@ -253,6 +256,8 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterOutputServiceServer(s.gateway, &outputService{dataRelay: s.data})
 	agentpb.RegisterInputServiceServer(s.gateway, &inputService{dataRelay: s.data})
 	umbrav1.RegisterPlatformServiceServer(s.gateway, &platformService{directoryCache: s.directoryCache})
+	umbrav1.RegisterScheduleServiceServer(s.gateway, &scheduleService{schedules: s.newSchedules()})
+	umbrav1.RegisterWebhookServiceServer(s.gateway, &webhookService{webhooks: s.newWebhooks()})
 	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{directoryCache: s.directoryCache})
 	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{platformAssigner: s.platforms, publisherWarnings: rate.Sometimes{Interval: time.Minute}})
 	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies, isShardAvailable: s.submissions.IsAvailable})

@@ -79,6 +79,8 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		addPresentGaps(state, result)
 	case *shardpb.Query_Object:
 		addObject(state, state.Object(kind.Object), result)
+	case *shardpb.Query_Arrivals:
+		result.Objects = state.ListArrivals(kind.Arrivals.GetTenant(), kind.Arrivals.GetSequence(), page.Size)
 	case *shardpb.Query_Artifact:
 		addObject(state, state.FindArtifact(kind.Artifact.GetTenant(), kind.Artifact.GetName()), result)
 	case *shardpb.Query_Settings:

@@ -37,7 +37,9 @@ type Artifact struct {
 	// Cells with a verified copy.
 	Holders []string `protobuf:"bytes,8,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The content is a tar archive, plain or compressed with gzip, which a job sees as a directory.
-	IsDirectory   bool `protobuf:"varint,9,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	IsDirectory bool `protobuf:"varint,9,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// They select the schedules that the artifact triggers.
+	Labels        map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *Artifact) GetIsDirectory() bool {
 	return false
 }
 
+func (x *Artifact) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type CreateArtifactRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -142,7 +151,9 @@ type CreateArtifactRequest struct {
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Sha256    string                 `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// As in Artifact.
-	IsDirectory   bool `protobuf:"varint,5,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	IsDirectory bool `protobuf:"varint,5,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	// Unless empty, they must equal those of an existing artifact.
+	Labels        map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +221,13 @@ func (x *CreateArtifactRequest) GetIsDirectory() bool {
 		return x.IsDirectory
 	}
 	return false
+}
+
+func (x *CreateArtifactRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type CreateArtifactResponse struct {
@@ -785,7 +803,7 @@ var File_umbra_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe3\x02\n" +
+	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x03\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -798,14 +816,22 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12=\n" +
 	"\fpinned_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vpinnedUntil\x12\x18\n" +
 	"\aholders\x18\b \x03(\tR\aholders\x12!\n" +
-	"\fis_directory\x18\t \x01(\bR\visDirectory\"\x9d\x01\n" +
+	"\fis_directory\x18\t \x01(\bR\visDirectory\x127\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x1e.umbra.v1.Artifact.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x02\n" +
 	"\x15CreateArtifactRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\tR\x06sha256\x12!\n" +
-	"\fis_directory\x18\x05 \x01(\bR\visDirectory\"H\n" +
+	"\fis_directory\x18\x05 \x01(\bR\visDirectory\x12D\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2+.umbra.v1.CreateArtifactRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
 	"\x16CreateArtifactResponse\x12.\n" +
 	"\bartifact\x18\x01 \x01(\v2\x12.umbra.v1.ArtifactR\bartifact\"o\n" +
 	"\x15UploadArtifactRequest\x12\x12\n" +
@@ -860,7 +886,7 @@ func file_umbra_v1_artifact_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_artifact_proto_rawDescData
 }
 
-var file_umbra_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_umbra_v1_artifact_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_umbra_v1_artifact_proto_goTypes = []any{
 	(*Artifact)(nil),               // 0: umbra.v1.Artifact
 	(*CreateArtifactRequest)(nil),  // 1: umbra.v1.CreateArtifactRequest
@@ -875,33 +901,37 @@ var file_umbra_v1_artifact_proto_goTypes = []any{
 	(*ReadArtifactResponse)(nil),   // 10: umbra.v1.ReadArtifactResponse
 	(*DeleteArtifactRequest)(nil),  // 11: umbra.v1.DeleteArtifactRequest
 	(*DeleteArtifactResponse)(nil), // 12: umbra.v1.DeleteArtifactResponse
-	(*timestamppb.Timestamp)(nil),  // 13: google.protobuf.Timestamp
+	nil,                            // 13: umbra.v1.Artifact.LabelsEntry
+	nil,                            // 14: umbra.v1.CreateArtifactRequest.LabelsEntry
+	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
 }
 var file_umbra_v1_artifact_proto_depIdxs = []int32{
-	13, // 0: umbra.v1.Artifact.created_at:type_name -> google.protobuf.Timestamp
-	13, // 1: umbra.v1.Artifact.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 2: umbra.v1.Artifact.pinned_until:type_name -> google.protobuf.Timestamp
-	0,  // 3: umbra.v1.CreateArtifactResponse.artifact:type_name -> umbra.v1.Artifact
-	0,  // 4: umbra.v1.UploadArtifactResponse.artifact:type_name -> umbra.v1.Artifact
-	0,  // 5: umbra.v1.GetArtifactResponse.artifact:type_name -> umbra.v1.Artifact
-	0,  // 6: umbra.v1.ListArtifactsResponse.artifacts:type_name -> umbra.v1.Artifact
-	1,  // 7: umbra.v1.ArtifactService.CreateArtifact:input_type -> umbra.v1.CreateArtifactRequest
-	3,  // 8: umbra.v1.ArtifactService.UploadArtifact:input_type -> umbra.v1.UploadArtifactRequest
-	5,  // 9: umbra.v1.ArtifactService.GetArtifact:input_type -> umbra.v1.GetArtifactRequest
-	7,  // 10: umbra.v1.ArtifactService.ListArtifacts:input_type -> umbra.v1.ListArtifactsRequest
-	9,  // 11: umbra.v1.ArtifactService.ReadArtifact:input_type -> umbra.v1.ReadArtifactRequest
-	11, // 12: umbra.v1.ArtifactService.DeleteArtifact:input_type -> umbra.v1.DeleteArtifactRequest
-	2,  // 13: umbra.v1.ArtifactService.CreateArtifact:output_type -> umbra.v1.CreateArtifactResponse
-	4,  // 14: umbra.v1.ArtifactService.UploadArtifact:output_type -> umbra.v1.UploadArtifactResponse
-	6,  // 15: umbra.v1.ArtifactService.GetArtifact:output_type -> umbra.v1.GetArtifactResponse
-	8,  // 16: umbra.v1.ArtifactService.ListArtifacts:output_type -> umbra.v1.ListArtifactsResponse
-	10, // 17: umbra.v1.ArtifactService.ReadArtifact:output_type -> umbra.v1.ReadArtifactResponse
-	12, // 18: umbra.v1.ArtifactService.DeleteArtifact:output_type -> umbra.v1.DeleteArtifactResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 0: umbra.v1.Artifact.created_at:type_name -> google.protobuf.Timestamp
+	15, // 1: umbra.v1.Artifact.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 2: umbra.v1.Artifact.pinned_until:type_name -> google.protobuf.Timestamp
+	13, // 3: umbra.v1.Artifact.labels:type_name -> umbra.v1.Artifact.LabelsEntry
+	14, // 4: umbra.v1.CreateArtifactRequest.labels:type_name -> umbra.v1.CreateArtifactRequest.LabelsEntry
+	0,  // 5: umbra.v1.CreateArtifactResponse.artifact:type_name -> umbra.v1.Artifact
+	0,  // 6: umbra.v1.UploadArtifactResponse.artifact:type_name -> umbra.v1.Artifact
+	0,  // 7: umbra.v1.GetArtifactResponse.artifact:type_name -> umbra.v1.Artifact
+	0,  // 8: umbra.v1.ListArtifactsResponse.artifacts:type_name -> umbra.v1.Artifact
+	1,  // 9: umbra.v1.ArtifactService.CreateArtifact:input_type -> umbra.v1.CreateArtifactRequest
+	3,  // 10: umbra.v1.ArtifactService.UploadArtifact:input_type -> umbra.v1.UploadArtifactRequest
+	5,  // 11: umbra.v1.ArtifactService.GetArtifact:input_type -> umbra.v1.GetArtifactRequest
+	7,  // 12: umbra.v1.ArtifactService.ListArtifacts:input_type -> umbra.v1.ListArtifactsRequest
+	9,  // 13: umbra.v1.ArtifactService.ReadArtifact:input_type -> umbra.v1.ReadArtifactRequest
+	11, // 14: umbra.v1.ArtifactService.DeleteArtifact:input_type -> umbra.v1.DeleteArtifactRequest
+	2,  // 15: umbra.v1.ArtifactService.CreateArtifact:output_type -> umbra.v1.CreateArtifactResponse
+	4,  // 16: umbra.v1.ArtifactService.UploadArtifact:output_type -> umbra.v1.UploadArtifactResponse
+	6,  // 17: umbra.v1.ArtifactService.GetArtifact:output_type -> umbra.v1.GetArtifactResponse
+	8,  // 18: umbra.v1.ArtifactService.ListArtifacts:output_type -> umbra.v1.ListArtifactsResponse
+	10, // 19: umbra.v1.ArtifactService.ReadArtifact:output_type -> umbra.v1.ReadArtifactResponse
+	12, // 20: umbra.v1.ArtifactService.DeleteArtifact:output_type -> umbra.v1.DeleteArtifactResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_artifact_proto_init() }
@@ -915,7 +945,7 @@ func file_umbra_v1_artifact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_artifact_proto_rawDesc), len(file_umbra_v1_artifact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

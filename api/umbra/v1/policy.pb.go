@@ -47,8 +47,10 @@ type Policy struct {
 	CellResetMtbf    *durationpb.Duration `protobuf:"bytes,60,opt,name=cell_reset_mtbf,json=cellResetMtbf,proto3" json:"cell_reset_mtbf,omitempty"`
 	CellLossMtbf     *durationpb.Duration `protobuf:"bytes,61,opt,name=cell_loss_mtbf,json=cellLossMtbf,proto3" json:"cell_loss_mtbf,omitempty"`
 	PlatformLossMtbf *durationpb.Duration `protobuf:"bytes,62,opt,name=platform_loss_mtbf,json=platformLossMtbf,proto3" json:"platform_loss_mtbf,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Where webhooks may be delivered. Default: nowhere.
+	WebhookOrigins *OriginList `protobuf:"bytes,520,opt,name=webhook_origins,json=webhookOrigins,proto3" json:"webhook_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -158,6 +160,58 @@ func (x *Policy) GetPlatformLossMtbf() *durationpb.Duration {
 	return nil
 }
 
+func (x *Policy) GetWebhookOrigins() *OriginList {
+	if x != nil {
+		return x.WebhookOrigins
+	}
+	return nil
+}
+
+type OriginList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a scheme, a host and an optional port, as in "https://hooks.example.com".
+	Origins       []string `protobuf:"bytes,1,rep,name=origins,proto3" json:"origins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginList) Reset() {
+	*x = OriginList{}
+	mi := &file_umbra_v1_policy_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginList) ProtoMessage() {}
+
+func (x *OriginList) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_policy_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginList.ProtoReflect.Descriptor instead.
+func (*OriginList) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OriginList) GetOrigins() []string {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
 type GetPolicyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -166,7 +220,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[1]
+	mi := &file_umbra_v1_policy_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +232,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[1]
+	mi := &file_umbra_v1_policy_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +245,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{1}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{2}
 }
 
 type GetPolicyResponse struct {
@@ -203,7 +257,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[2]
+	mi := &file_umbra_v1_policy_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +269,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[2]
+	mi := &file_umbra_v1_policy_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +282,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{2}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPolicyResponse) GetPolicy() *Policy {
@@ -247,7 +301,7 @@ type UpdatePolicyRequest struct {
 
 func (x *UpdatePolicyRequest) Reset() {
 	*x = UpdatePolicyRequest{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[3]
+	mi := &file_umbra_v1_policy_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +313,7 @@ func (x *UpdatePolicyRequest) String() string {
 func (*UpdatePolicyRequest) ProtoMessage() {}
 
 func (x *UpdatePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[3]
+	mi := &file_umbra_v1_policy_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +326,7 @@ func (x *UpdatePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicyRequest.ProtoReflect.Descriptor instead.
 func (*UpdatePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdatePolicyRequest) GetPolicy() *Policy {
@@ -291,7 +345,7 @@ type UpdatePolicyResponse struct {
 
 func (x *UpdatePolicyResponse) Reset() {
 	*x = UpdatePolicyResponse{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[4]
+	mi := &file_umbra_v1_policy_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +357,7 @@ func (x *UpdatePolicyResponse) String() string {
 func (*UpdatePolicyResponse) ProtoMessage() {}
 
 func (x *UpdatePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[4]
+	mi := &file_umbra_v1_policy_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +370,7 @@ func (x *UpdatePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicyResponse.ProtoReflect.Descriptor instead.
 func (*UpdatePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdatePolicyResponse) GetPolicy() *Policy {
@@ -343,7 +397,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[5]
+	mi := &file_umbra_v1_policy_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +409,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[5]
+	mi := &file_umbra_v1_policy_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +422,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuditEntry) GetTime() *timestamppb.Timestamp {
@@ -424,7 +478,7 @@ type ListAuditEntriesRequest struct {
 
 func (x *ListAuditEntriesRequest) Reset() {
 	*x = ListAuditEntriesRequest{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[6]
+	mi := &file_umbra_v1_policy_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +490,7 @@ func (x *ListAuditEntriesRequest) String() string {
 func (*ListAuditEntriesRequest) ProtoMessage() {}
 
 func (x *ListAuditEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[6]
+	mi := &file_umbra_v1_policy_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +503,7 @@ func (x *ListAuditEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListAuditEntriesRequest) GetSince() *timestamppb.Timestamp {
@@ -483,7 +537,7 @@ type ListAuditEntriesResponse struct {
 
 func (x *ListAuditEntriesResponse) Reset() {
 	*x = ListAuditEntriesResponse{}
-	mi := &file_umbra_v1_policy_proto_msgTypes[7]
+	mi := &file_umbra_v1_policy_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +549,7 @@ func (x *ListAuditEntriesResponse) String() string {
 func (*ListAuditEntriesResponse) ProtoMessage() {}
 
 func (x *ListAuditEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_policy_proto_msgTypes[7]
+	mi := &file_umbra_v1_policy_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +562,7 @@ func (x *ListAuditEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_policy_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListAuditEntriesResponse) GetEntries() []*AuditEntry {
@@ -529,7 +583,7 @@ var File_umbra_v1_policy_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\x85\x06\n" +
+	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\xc5\x06\n" +
 	"\x06Policy\x12=\n" +
 	"\x18approval_threshold_watts\x18\x01 \x01(\x01H\x00R\x16approvalThresholdWatts\x88\x01\x01\x12.\n" +
 	"\x10admission_paused\x18\x02 \x01(\bH\x01R\x0fadmissionPaused\x88\x01\x01\x12@\n" +
@@ -541,10 +595,14 @@ const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\x13history_limit_bytes\x18\b \x01(\x03H\x02R\x11historyLimitBytes\x88\x01\x01\x12A\n" +
 	"\x0fcell_reset_mtbf\x18< \x01(\v2\x19.google.protobuf.DurationR\rcellResetMtbf\x12?\n" +
 	"\x0ecell_loss_mtbf\x18= \x01(\v2\x19.google.protobuf.DurationR\fcellLossMtbf\x12G\n" +
-	"\x12platform_loss_mtbf\x18> \x01(\v2\x19.google.protobuf.DurationR\x10platformLossMtbfB\x1b\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\v2\x19.google.protobuf.DurationR\x10platformLossMtbf\x12>\n" +
+	"\x0fwebhook_origins\x18\x88\x04 \x01(\v2\x14.umbra.v1.OriginListR\x0ewebhookOriginsB\x1b\n" +
 	"\x19_approval_threshold_wattsB\x13\n" +
 	"\x11_admission_pausedB\x16\n" +
-	"\x14_history_limit_bytes\"\x12\n" +
+	"\x14_history_limit_bytes\"&\n" +
+	"\n" +
+	"OriginList\x12\x18\n" +
+	"\aorigins\x18\x01 \x03(\tR\aorigins\"\x12\n" +
 	"\x10GetPolicyRequest\"=\n" +
 	"\x11GetPolicyResponse\x12(\n" +
 	"\x06policy\x18\x01 \x01(\v2\x10.umbra.v1.PolicyR\x06policy\"?\n" +
@@ -585,46 +643,48 @@ func file_umbra_v1_policy_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_policy_proto_rawDescData
 }
 
-var file_umbra_v1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_umbra_v1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_umbra_v1_policy_proto_goTypes = []any{
 	(*Policy)(nil),                   // 0: umbra.v1.Policy
-	(*GetPolicyRequest)(nil),         // 1: umbra.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),        // 2: umbra.v1.GetPolicyResponse
-	(*UpdatePolicyRequest)(nil),      // 3: umbra.v1.UpdatePolicyRequest
-	(*UpdatePolicyResponse)(nil),     // 4: umbra.v1.UpdatePolicyResponse
-	(*AuditEntry)(nil),               // 5: umbra.v1.AuditEntry
-	(*ListAuditEntriesRequest)(nil),  // 6: umbra.v1.ListAuditEntriesRequest
-	(*ListAuditEntriesResponse)(nil), // 7: umbra.v1.ListAuditEntriesResponse
-	(*durationpb.Duration)(nil),      // 8: google.protobuf.Duration
-	(*Quota)(nil),                    // 9: umbra.v1.Quota
-	(*timestamppb.Timestamp)(nil),    // 10: google.protobuf.Timestamp
+	(*OriginList)(nil),               // 1: umbra.v1.OriginList
+	(*GetPolicyRequest)(nil),         // 2: umbra.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),        // 3: umbra.v1.GetPolicyResponse
+	(*UpdatePolicyRequest)(nil),      // 4: umbra.v1.UpdatePolicyRequest
+	(*UpdatePolicyResponse)(nil),     // 5: umbra.v1.UpdatePolicyResponse
+	(*AuditEntry)(nil),               // 6: umbra.v1.AuditEntry
+	(*ListAuditEntriesRequest)(nil),  // 7: umbra.v1.ListAuditEntriesRequest
+	(*ListAuditEntriesResponse)(nil), // 8: umbra.v1.ListAuditEntriesResponse
+	(*durationpb.Duration)(nil),      // 9: google.protobuf.Duration
+	(*Quota)(nil),                    // 10: umbra.v1.Quota
+	(*timestamppb.Timestamp)(nil),    // 11: google.protobuf.Timestamp
 }
 var file_umbra_v1_policy_proto_depIdxs = []int32{
-	8,  // 0: umbra.v1.Policy.task_retention:type_name -> google.protobuf.Duration
-	8,  // 1: umbra.v1.Policy.object_retention:type_name -> google.protobuf.Duration
-	8,  // 2: umbra.v1.Policy.cell_timeout:type_name -> google.protobuf.Duration
-	8,  // 3: umbra.v1.Policy.platform_timeout:type_name -> google.protobuf.Duration
-	9,  // 4: umbra.v1.Policy.default_quota:type_name -> umbra.v1.Quota
-	8,  // 5: umbra.v1.Policy.cell_reset_mtbf:type_name -> google.protobuf.Duration
-	8,  // 6: umbra.v1.Policy.cell_loss_mtbf:type_name -> google.protobuf.Duration
-	8,  // 7: umbra.v1.Policy.platform_loss_mtbf:type_name -> google.protobuf.Duration
-	0,  // 8: umbra.v1.GetPolicyResponse.policy:type_name -> umbra.v1.Policy
-	0,  // 9: umbra.v1.UpdatePolicyRequest.policy:type_name -> umbra.v1.Policy
-	0,  // 10: umbra.v1.UpdatePolicyResponse.policy:type_name -> umbra.v1.Policy
-	10, // 11: umbra.v1.AuditEntry.time:type_name -> google.protobuf.Timestamp
-	10, // 12: umbra.v1.ListAuditEntriesRequest.since:type_name -> google.protobuf.Timestamp
-	5,  // 13: umbra.v1.ListAuditEntriesResponse.entries:type_name -> umbra.v1.AuditEntry
-	1,  // 14: umbra.v1.PolicyService.GetPolicy:input_type -> umbra.v1.GetPolicyRequest
-	3,  // 15: umbra.v1.PolicyService.UpdatePolicy:input_type -> umbra.v1.UpdatePolicyRequest
-	6,  // 16: umbra.v1.PolicyService.ListAuditEntries:input_type -> umbra.v1.ListAuditEntriesRequest
-	2,  // 17: umbra.v1.PolicyService.GetPolicy:output_type -> umbra.v1.GetPolicyResponse
-	4,  // 18: umbra.v1.PolicyService.UpdatePolicy:output_type -> umbra.v1.UpdatePolicyResponse
-	7,  // 19: umbra.v1.PolicyService.ListAuditEntries:output_type -> umbra.v1.ListAuditEntriesResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 0: umbra.v1.Policy.task_retention:type_name -> google.protobuf.Duration
+	9,  // 1: umbra.v1.Policy.object_retention:type_name -> google.protobuf.Duration
+	9,  // 2: umbra.v1.Policy.cell_timeout:type_name -> google.protobuf.Duration
+	9,  // 3: umbra.v1.Policy.platform_timeout:type_name -> google.protobuf.Duration
+	10, // 4: umbra.v1.Policy.default_quota:type_name -> umbra.v1.Quota
+	9,  // 5: umbra.v1.Policy.cell_reset_mtbf:type_name -> google.protobuf.Duration
+	9,  // 6: umbra.v1.Policy.cell_loss_mtbf:type_name -> google.protobuf.Duration
+	9,  // 7: umbra.v1.Policy.platform_loss_mtbf:type_name -> google.protobuf.Duration
+	1,  // 8: umbra.v1.Policy.webhook_origins:type_name -> umbra.v1.OriginList
+	0,  // 9: umbra.v1.GetPolicyResponse.policy:type_name -> umbra.v1.Policy
+	0,  // 10: umbra.v1.UpdatePolicyRequest.policy:type_name -> umbra.v1.Policy
+	0,  // 11: umbra.v1.UpdatePolicyResponse.policy:type_name -> umbra.v1.Policy
+	11, // 12: umbra.v1.AuditEntry.time:type_name -> google.protobuf.Timestamp
+	11, // 13: umbra.v1.ListAuditEntriesRequest.since:type_name -> google.protobuf.Timestamp
+	6,  // 14: umbra.v1.ListAuditEntriesResponse.entries:type_name -> umbra.v1.AuditEntry
+	2,  // 15: umbra.v1.PolicyService.GetPolicy:input_type -> umbra.v1.GetPolicyRequest
+	4,  // 16: umbra.v1.PolicyService.UpdatePolicy:input_type -> umbra.v1.UpdatePolicyRequest
+	7,  // 17: umbra.v1.PolicyService.ListAuditEntries:input_type -> umbra.v1.ListAuditEntriesRequest
+	3,  // 18: umbra.v1.PolicyService.GetPolicy:output_type -> umbra.v1.GetPolicyResponse
+	5,  // 19: umbra.v1.PolicyService.UpdatePolicy:output_type -> umbra.v1.UpdatePolicyResponse
+	8,  // 20: umbra.v1.PolicyService.ListAuditEntries:output_type -> umbra.v1.ListAuditEntriesResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_policy_proto_init() }
@@ -640,7 +700,7 @@ func file_umbra_v1_policy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_policy_proto_rawDesc), len(file_umbra_v1_policy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

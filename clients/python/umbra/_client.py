@@ -380,6 +380,62 @@ class Client:
         unread_ids = set(request_ids) - {task.request_id for task in tasks}
         return [*tasks, *chain.from_iterable(map_concurrently(read_task, unread_ids))]
 
+    def create_schedule(
+        self,
+        name: str,
+        specs: Mapping[str, TaskSpec],
+        *,
+        cron: str = "",
+        time_zone: str = "",
+        catch_up: Literal["all", "latest", "none"] | None = None,
+        orbit_platform: str = "",
+        artifact_labels: Mapping[str, str] | None = None,
+        overlap: Literal["allow", "skip", "wait"] = "allow",
+        replace: bool = False,
+    ) -> Message:
+        """Submit specs by cron, once an orbit, or for each artifact with labels, and return the schedule's JSON.
+
+        The times of a spec are timedeltas from the start of a run. The input "$artifact" is the one that has arrived.
+        """
+        trigger = {
+            "cron": cron,
+            "timeZone": time_zone,
+            "catchUp": catch_up and f"CATCH_UP_POLICY_{catch_up.upper()}",
+            "orbitPlatform": orbit_platform,
+            "artifactLabels": dict(artifact_labels or {}),
+        }
+        tasks = [{"requestId": request_id} | spec.to_scheduled_message() for request_id, spec in specs.items()]
+        schedule = {"name": name, "trigger": trigger, "overlap": f"OVERLAP_POLICY_{overlap.upper()}", "tasks": tasks}
+        request = {"tenant": self._tenant, "schedule": schedule, "replace": replace}
+        created: Message = self._transport.call("ScheduleService/CreateSchedule", request)["schedule"]
+        return created
+
+    def list_schedules(self) -> list[Message]:
+        """Return the API's JSON of each schedule, with its last runs."""
+        return list(
+            self._transport.call("ScheduleService/ListSchedules", {"tenant": self._tenant}).get("schedules", [])
+        )
+
+    def delete_schedule(self, name: str) -> None:
+        """Delete a schedule. The tasks that it has submitted continue."""
+        self._transport.call("ScheduleService/DeleteSchedule", {"tenant": self._tenant, "name": name})
+
+    def create_webhook(
+        self, name: str, url: str, *, states: Sequence[TaskState] = (), labels: Mapping[str, str] | None = None
+    ) -> str:
+        """Post an event to url whenever a matching task finishes, and return the secret of the signatures."""
+        webhook = {"name": name, "url": url, "states": list_strings("states", states), "labels": dict(labels or {})}
+        response = self._transport.call("WebhookService/CreateWebhook", {"tenant": self._tenant, "webhook": webhook})
+        return str(response["secret"])
+
+    def list_webhooks(self) -> list[Message]:
+        """Return the API's JSON of each webhook, with the error of its deliveries."""
+        return list(self._transport.call("WebhookService/ListWebhooks", {"tenant": self._tenant}).get("webhooks", []))
+
+    def delete_webhook(self, name: str) -> None:
+        """Delete a webhook with its undelivered events."""
+        self._transport.call("WebhookService/DeleteWebhook", {"tenant": self._tenant, "name": name})
+
     def list_platforms(self) -> list[Message]:
         """Return the API's JSON of each platform: its cells' labels and devices, its next eclipse and link gap."""
         return list(self._list_items("PlatformService/ListPlatforms", {}, "platforms"))
@@ -437,14 +493,21 @@ class Client:
         plan: Message = self._transport.call("FleetService/ListLinkPlans", {"platform": platform})["plans"][0]
         return plan
 
-    def upload(self, path: StrPath, name: str | None = None, *, on_progress: ProgressCallback | None = None) -> str:
+    def upload(
+        self,
+        path: StrPath,
+        name: str | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+        on_progress: ProgressCallback | None = None,
+    ) -> str:
         """Store a file or a directory as an artifact, and return its name once it is replicated.
 
-        It continues an earlier upload.
+        It continues an earlier upload. labels select the schedules that the artifact triggers.
         """
         name = name or Path(path).absolute().name
         upload = upload_directory if Path(path).is_dir() else upload_file
-        upload(self._transport, {"tenant": self._tenant, "name": name}, Path(path), on_progress)
+        upload(self._transport, {"tenant": self._tenant, "name": name}, Path(path), dict(labels or {}), on_progress)
         return name
 
     def list_artifacts(self) -> dict[str, int]:

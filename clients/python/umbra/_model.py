@@ -195,6 +195,17 @@ class TaskSpec:
         }
         return driver | omit_unset(fields)
 
+    def to_scheduled_message(self) -> Message:
+        """Return the API's ScheduledTask without its request ID."""
+        if isinstance(self.deadline, datetime) or isinstance(self.earliest_start, datetime):
+            raise TypeError(
+                "deadline and earliest_start of a scheduled task must be timedeltas from the start of a run"
+            )
+        times = {"deadline": format_duration(self.deadline), "earliestStart": format_duration(self.earliest_start)}
+        return omit_unset(times) | {
+            "spec": {key: value for key, value in self.to_message().items() if key not in times}
+        }
+
 
 @dataclass(frozen=True)
 class Reason:

@@ -47,23 +47,33 @@ READ_OUTPUTS_CODEC = create_protobuf_codec(
 )
 
 
-def upload_directory(transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None) -> None:
+def upload_directory(
+    transport: Transport, key: Message, path: Path, labels: dict[str, str], on_progress: ProgressCallback | None
+) -> None:
     """Upload the tree at path as an archive that jobs see unpacked."""
     with tempfile.TemporaryDirectory() as directory:
         archive_path = Path(directory) / "tree.tar"
         with tarfile.open(archive_path, "w") as archive:
             archive.add(path.resolve(), ".")
-        upload_file(transport, key, archive_path, on_progress, is_directory=True)
+        upload_file(transport, key, archive_path, labels, on_progress, is_directory=True)
 
 
 def upload_file(
-    transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None, *, is_directory: bool = False
+    transport: Transport,
+    key: Message,
+    path: Path,
+    labels: dict[str, str],
+    on_progress: ProgressCallback | None,
+    *,
+    is_directory: bool = False,
 ) -> None:
     """Upload path as the artifact that key names, from wherever an earlier upload ended."""
     with path.open("rb") as file:
         digest = hashlib.file_digest(file, "sha256").hexdigest()
         size = file.tell()
-        content = omit_unset({"sizeBytes": size, "sha256": digest, "isDirectory": is_directory or None})
+        content = omit_unset(
+            {"sizeBytes": size, "sha256": digest, "isDirectory": is_directory or None, "labels": labels}
+        )
         response = transport.call("ArtifactService/CreateArtifact", key | content)
         offset, part = 0, b""  # An empty part asks where to resume.
         while not response["artifact"].get("complete"):

@@ -1605,6 +1605,7 @@ type CreateArtifact struct {
 	SizeBytes     int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	IsDirectory   bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	Labels        []*Label               `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,6 +1659,13 @@ func (x *CreateArtifact) GetIsDirectory() bool {
 		return x.IsDirectory
 	}
 	return false
+}
+
+func (x *CreateArtifact) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type CommitArtifact struct {
@@ -1821,7 +1829,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/array_lock.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xaf\f\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a ledger/ledgerpb/array_lock.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1cledger/ledgerpb/report.proto\x1a\x13umbra/v1/task.proto\"\xaf\f\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1934,12 +1942,13 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\rUnpinArtifact\x12!\n" +
 	"\fpinned_until\x18\x01 \x01(\x03R\vpinnedUntil\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12/\n" +
-	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"j\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"\x98\x01\n" +
 	"\x0eCreateArtifact\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
-	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"\xcc\x01\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x12,\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\"\xcc\x01\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +
@@ -2024,10 +2033,11 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*LimitStep)(nil),            // 33: umbra.ledger.LimitStep
 	(*MaintenanceWindow)(nil),    // 34: umbra.ledger.MaintenanceWindow
 	(*Setting)(nil),              // 35: umbra.ledger.Setting
-	(*Content)(nil),              // 36: umbra.ledger.Content
-	(*Receipt)(nil),              // 37: umbra.ledger.Receipt
-	(*Task)(nil),                 // 38: umbra.ledger.Task
-	(*Object)(nil),               // 39: umbra.ledger.Object
+	(*Label)(nil),                // 36: umbra.ledger.Label
+	(*Content)(nil),              // 37: umbra.ledger.Content
+	(*Receipt)(nil),              // 38: umbra.ledger.Receipt
+	(*Task)(nil),                 // 39: umbra.ledger.Task
+	(*Object)(nil),               // 40: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
@@ -2069,16 +2079,17 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	16, // 36: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
 	17, // 37: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
 	15, // 38: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	36, // 39: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	37, // 40: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 41: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	38, // 42: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	39, // 43: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	36, // 39: umbra.ledger.CreateArtifact.labels:type_name -> umbra.ledger.Label
+	37, // 40: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	38, // 41: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 42: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	39, // 43: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	40, // 44: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -2086,6 +2097,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 	if File_ledger_ledgerpb_command_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_capability_proto_init()
 	file_ledger_ledgerpb_array_lock_proto_init()
 	file_ledger_ledgerpb_ledger_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()

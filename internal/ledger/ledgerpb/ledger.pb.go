@@ -3272,6 +3272,11 @@ type Object struct {
 	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
 	// One replica should be a ground cell, so that the result can be downloaded out of contact.
 	NeedsGroundCopy bool `protobuf:"varint,400,opt,name=needs_ground_copy,json=needsGroundCopy,proto3" json:"needs_ground_copy,omitempty"`
+	// Those of an artifact.
+	Labels []*Label `protobuf:"bytes,521,rep,name=labels,proto3" json:"labels,omitempty"`
+	// The sequence and the time of the transaction that completed an artifact with labels, or 0.
+	ArrivalSequence uint64 `protobuf:"varint,522,opt,name=arrival_sequence,json=arrivalSequence,proto3" json:"arrival_sequence,omitempty"`
+	ArrivedAt       int64  `protobuf:"varint,523,opt,name=arrived_at,json=arrivedAt,proto3" json:"arrived_at,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3437,6 +3442,27 @@ func (x *Object) GetNeedsGroundCopy() bool {
 		return x.NeedsGroundCopy
 	}
 	return false
+}
+
+func (x *Object) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Object) GetArrivalSequence() uint64 {
+	if x != nil {
+		return x.ArrivalSequence
+	}
+	return 0
+}
+
+func (x *Object) GetArrivedAt() int64 {
+	if x != nil {
+		return x.ArrivedAt
+	}
+	return 0
 }
 
 // UnsavedLogs names the only cell with the logs that an instance wrote after its last
@@ -4660,8 +4686,10 @@ type Policy struct {
 	CellResetMtbf    int64 `protobuf:"varint,60,opt,name=cell_reset_mtbf,json=cellResetMtbf,proto3" json:"cell_reset_mtbf,omitempty"`
 	CellLossMtbf     int64 `protobuf:"varint,61,opt,name=cell_loss_mtbf,json=cellLossMtbf,proto3" json:"cell_loss_mtbf,omitempty"`
 	PlatformLossMtbf int64 `protobuf:"varint,62,opt,name=platform_loss_mtbf,json=platformLossMtbf,proto3" json:"platform_loss_mtbf,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The origins to which webhooks may be delivered, in lower case and without a default port.
+	WebhookOrigins []string `protobuf:"bytes,520,rep,name=webhook_origins,json=webhookOrigins,proto3" json:"webhook_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -4790,6 +4818,13 @@ func (x *Policy) GetPlatformLossMtbf() int64 {
 		return x.PlatformLossMtbf
 	}
 	return 0
+}
+
+func (x *Policy) GetWebhookOrigins() []string {
+	if x != nil {
+		return x.WebhookOrigins
+	}
+	return nil
 }
 
 // Expiry is the value of a setting. With the policy and the ledger time, it decides what has expired; see ledger.Retention.
@@ -5320,7 +5355,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
 	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
-	"deviceMask\"\xc4\x05\n" +
+	"deviceMask\"\xbe\x06\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -5344,7 +5379,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fis_directory\x18Z \x01(\bR\visDirectory\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
 	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\x12+\n" +
-	"\x11needs_ground_copy\x18\x90\x03 \x01(\bR\x0fneedsGroundCopy\"Y\n" +
+	"\x11needs_ground_copy\x18\x90\x03 \x01(\bR\x0fneedsGroundCopy\x12,\n" +
+	"\x06labels\x18\x89\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12*\n" +
+	"\x10arrival_sequence\x18\x8a\x04 \x01(\x04R\x0farrivalSequence\x12\x1e\n" +
+	"\n" +
+	"arrived_at\x18\x8b\x04 \x01(\x03R\tarrivedAt\"Y\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
@@ -5469,7 +5508,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xd6\x04\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\x80\x05\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -5487,7 +5526,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"epochFloor\x12&\n" +
 	"\x0fcell_reset_mtbf\x18< \x01(\x03R\rcellResetMtbf\x12$\n" +
 	"\x0ecell_loss_mtbf\x18= \x01(\x03R\fcellLossMtbf\x12,\n" +
-	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbfB\x0e\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\x12(\n" +
+	"\x0fwebhook_origins\x18\x88\x04 \x03(\tR\x0ewebhookOriginsB\x0e\n" +
 	"\f_shard_index\"\x8e\x01\n" +
 	"\x06Expiry\x12\x1f\n" +
 	"\vtask_cutoff\x18\x01 \x01(\x03R\n" +
@@ -5681,32 +5721,33 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	26, // 62: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
 	31, // 63: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
 	30, // 64: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	26, // 65: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	26, // 66: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	26, // 67: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	36, // 68: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	4,  // 69: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	37, // 70: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	40, // 71: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	3,  // 72: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	33, // 73: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	34, // 74: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	35, // 75: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	36, // 76: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	22, // 77: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	52, // 78: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	67, // 79: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	38, // 80: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	39, // 81: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	40, // 82: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	40, // 83: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 84: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	46, // 85: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	52, // 65: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
+	26, // 66: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	26, // 67: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	26, // 68: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	36, // 69: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	4,  // 70: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	37, // 71: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	40, // 72: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	3,  // 73: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	33, // 74: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	34, // 75: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	35, // 76: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	36, // 77: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	22, // 78: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	52, // 79: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	67, // 80: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	38, // 81: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	39, // 82: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	40, // 83: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	40, // 84: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	39, // 85: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	46, // 86: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

@@ -2784,6 +2784,34 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArrivedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivedAt))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.ArrivalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalSequence))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.Labels) > 0 {
+		for iNdEx := len(m.Labels) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Labels[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.ImageArchitecture) > 0 {
 		i -= len(m.ImageArchitecture)
 		copy(dAtA[i:], m.ImageArchitecture)
@@ -4074,6 +4102,17 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WebhookOrigins) > 0 {
+		for iNdEx := len(m.WebhookOrigins) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WebhookOrigins[iNdEx])
+			copy(dAtA[i:], m.WebhookOrigins[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WebhookOrigins[iNdEx])))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.ShardIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShardIndex))
@@ -5476,6 +5515,18 @@ func (m *Object) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Labels) > 0 {
+		for _, e := range m.Labels {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ArrivalSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArrivalSequence))
+	}
+	if m.ArrivedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArrivedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5953,6 +6004,12 @@ func (m *Policy) SizeVT() (n int) {
 	}
 	if m.ShardIndex != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ShardIndex))
+	}
+	if len(m.WebhookOrigins) > 0 {
+		for _, s := range m.WebhookOrigins {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13847,6 +13904,78 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImageArchitecture = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 521:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Labels = append(m.Labels, &Label{})
+			if err := m.Labels[len(m.Labels)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalSequence", wireType)
+			}
+			m.ArrivalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 523:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedAt", wireType)
+			}
+			m.ArrivedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16981,6 +17110,38 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShardIndex = &v
+		case 520:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebhookOrigins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WebhookOrigins = append(m.WebhookOrigins, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"maps"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -44,6 +46,9 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 			m.replaceUploadReplicas(now, old)
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
+		if len(object.Labels) > 0 && object.ArrivalSequence == 0 {
+			object.ArrivalSequence, object.ArrivedAt = m.state.Sequence()+1, now
+		}
 		object.ExpiresAt = now + m.getObjectRetention()
 		object.UnpackedBytes, object.ImageArchitecture = kind.Commit.UnpackedBytes, kind.Commit.ImageArchitecture
 	case *ledgerpb.ArtifactCommand_PinUntil:
@@ -63,7 +68,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		object.PinnedUntil = min(old.PinnedUntil, kind.Unpin.PinnedUntil)
 	case *ledgerpb.ArtifactCommand_Delete:
 		if m.getPinExpiry(old) > now {
-			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task", command.Name)
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task or of a schedule", command.Name)
 		}
 		if old.Content != nil && m.state.IsReconciling() {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether a task needs artifact %q", command.Name)
@@ -100,6 +105,9 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		if existing.Digest != create.Digest || existing.IsDirectory != create.IsDirectory {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other content", command.Name)
 		}
+		if len(create.Labels) > 0 && !maps.Equal(ledger.ToLabelMap(existing.Labels), ledger.ToLabelMap(create.Labels)) {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other labels", command.Name)
+		}
 		if existing.Content != nil && m.state.PredatesRestore(existing.Id) && m.countCellsWithoutInventory("") > 0 {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
@@ -119,7 +127,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 	}
 	object := &ledgerpb.Object{
 		Id: m.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest, IsDirectory: create.IsDirectory,
-		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention,
+		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention, Labels: create.Labels,
 	}
 	m.addMissingReplicas(now, object, nil, "")
 	if !m.state.AreSufficientHolders(listActiveReplicas(object, ""), "") {
@@ -135,6 +143,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		object.Id, object.PinnedUntil, object.SubmissionDeadline = m.state.Sequence()+1, existing.PinnedUntil, existing.SubmissionDeadline
 		// A task without the digest of its input takes a later creation for other content.
 		object.CreatedAt = existing.CreatedAt
+		object.Labels, object.ArrivalSequence, object.ArrivedAt = existing.Labels, existing.ArrivalSequence, existing.ArrivedAt
 	}
 	return m.commitObject(now, object)
 }

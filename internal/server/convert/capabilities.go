@@ -65,3 +65,12 @@ func describeRequirements(spec *ledgerpb.Spec) string {
 	}
 	return strings.Join(parts, " and ")
 }
+
+// maxArtifactLabels bounds the memory of an artifact on every replica.
+const maxArtifactLabels = 8
+
+// ConvertArtifactLabels checks the labels of an artifact.
+func (c *Checker) ConvertArtifactLabels(field string, labels map[string]string) []*ledgerpb.Label {
+	c.CheckCount(field, len(labels), maxArtifactLabels)
+	return ledger.ToLabels(c.CheckLabels(field, labels))
+}

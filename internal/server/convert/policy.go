@@ -76,6 +76,9 @@ func MergePolicy(current *ledgerpb.Policy, update *umbrav1.Policy) (*ledgerpb.Po
 	c.mergeDuration("policy.cell_reset_mtbf", update.CellResetMtbf, &merged.CellResetMtbf, maxMTBF)
 	c.mergeDuration("policy.cell_loss_mtbf", update.CellLossMtbf, &merged.CellLossMtbf, maxMTBF)
 	c.mergeDuration("policy.platform_loss_mtbf", update.PlatformLossMtbf, &merged.PlatformLossMtbf, maxMTBF)
+	if update.WebhookOrigins != nil {
+		merged.WebhookOrigins = c.convertOrigins("policy.webhook_origins", update.WebhookOrigins.Origins)
+	}
 	return merged, c.err
 }
 
@@ -103,6 +106,7 @@ func ToAPIPolicy(policy *ledgerpb.Policy) *umbrav1.Policy {
 		PlatformLossMtbf:       toDuration(policy.PlatformLossMtbf),
 		DefaultQuota:           ToAPIQuota(policy.DefaultQuota),
 		HistoryLimitBytes:      new(policy.HistoryLimit),
+		WebhookOrigins:         &umbrav1.OriginList{Origins: policy.WebhookOrigins},
 	}
 }
 

@@ -56,6 +56,7 @@ type Query struct {
 	//	*Query_QuotaLimitedTenants
 	//	*Query_RefusedCalls
 	//	*Query_FeedAfter
+	//	*Query_Arrivals
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -302,6 +303,15 @@ func (x *Query) GetFeedAfter() uint64 {
 	return 0
 }
 
+func (x *Query) GetArrivals() *ArrivalPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Arrivals); ok {
+			return x.Arrivals
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
@@ -418,6 +428,11 @@ type Query_FeedAfter struct {
 	FeedAfter uint64 `protobuf:"varint,340,opt,name=feed_after,json=feedAfter,proto3,oneof"`
 }
 
+type Query_Arrivals struct {
+	// objects: the first page_size artifacts with labels that follow this position, in order of arrival.
+	Arrivals *ArrivalPosition `protobuf:"bytes,520,opt,name=arrivals,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -459,6 +474,8 @@ func (*Query_QuotaLimitedTenants) isQuery_Kind() {}
 func (*Query_RefusedCalls) isQuery_Kind() {}
 
 func (*Query_FeedAfter) isQuery_Kind() {}
+
+func (*Query_Arrivals) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,6 +566,59 @@ func (x *SlotSet) GetIsMember() []bool {
 	return nil
 }
 
+type ArrivalPosition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// An Object.arrival_sequence.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalPosition) Reset() {
+	*x = ArrivalPosition{}
+	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalPosition) ProtoMessage() {}
+
+func (x *ArrivalPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalPosition.ProtoReflect.Descriptor instead.
+func (*ArrivalPosition) Descriptor() ([]byte, []int) {
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArrivalPosition) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ArrivalPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type ArtifactKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -559,7 +629,7 @@ type ArtifactKey struct {
 
 func (x *ArtifactKey) Reset() {
 	*x = ArtifactKey{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	mi := &file_shard_shardpb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +641,7 @@ func (x *ArtifactKey) String() string {
 func (*ArtifactKey) ProtoMessage() {}
 
 func (x *ArtifactKey) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	mi := &file_shard_shardpb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +654,7 @@ func (x *ArtifactKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactKey.ProtoReflect.Descriptor instead.
 func (*ArtifactKey) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{3}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArtifactKey) GetTenant() string {
@@ -650,7 +720,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[4]
+	mi := &file_shard_shardpb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +732,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[4]
+	mi := &file_shard_shardpb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +745,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{4}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QueryResult) GetSequence() uint64 {
@@ -895,7 +965,7 @@ type CellSummary struct {
 
 func (x *CellSummary) Reset() {
 	*x = CellSummary{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[5]
+	mi := &file_shard_shardpb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +977,7 @@ func (x *CellSummary) String() string {
 func (*CellSummary) ProtoMessage() {}
 
 func (x *CellSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[5]
+	mi := &file_shard_shardpb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +990,7 @@ func (x *CellSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
 func (*CellSummary) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{5}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellSummary) GetRecord() *ledgerpb.Cell {
@@ -1034,7 +1104,7 @@ type TimelineStep struct {
 
 func (x *TimelineStep) Reset() {
 	*x = TimelineStep{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[6]
+	mi := &file_shard_shardpb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1116,7 @@ func (x *TimelineStep) String() string {
 func (*TimelineStep) ProtoMessage() {}
 
 func (x *TimelineStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[6]
+	mi := &file_shard_shardpb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1129,7 @@ func (x *TimelineStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStep.ProtoReflect.Descriptor instead.
 func (*TimelineStep) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{6}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TimelineStep) GetStart() int64 {
@@ -1115,7 +1185,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[7]
+	mi := &file_shard_shardpb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1197,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[7]
+	mi := &file_shard_shardpb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1210,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{7}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -1193,7 +1263,7 @@ type WatchResult struct {
 
 func (x *WatchResult) Reset() {
 	*x = WatchResult{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[8]
+	mi := &file_shard_shardpb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1275,7 @@ func (x *WatchResult) String() string {
 func (*WatchResult) ProtoMessage() {}
 
 func (x *WatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[8]
+	mi := &file_shard_shardpb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1288,7 @@ func (x *WatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResult.ProtoReflect.Descriptor instead.
 func (*WatchResult) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{8}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchResult) GetTransactions() []*ledgerpb.Transaction {
@@ -1246,7 +1316,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\x81\a\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xbe\a\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1274,13 +1344,17 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x15quota_limited_tenants\x18\x1e \x01(\bH\x00R\x13quotaLimitedTenants\x12%\n" +
 	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12 \n" +
 	"\n" +
-	"feed_after\x18\xd4\x02 \x01(\x04H\x00R\tfeedAfter\x12!\n" +
+	"feed_after\x18\xd4\x02 \x01(\x04H\x00R\tfeedAfter\x12;\n" +
+	"\barrivals\x18\x88\x04 \x01(\v2\x1c.umbra.shard.ArrivalPositionH\x00R\barrivals\x12!\n" +
 	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kindJ\x04\by\x10z\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
 	"\aSlotSet\x12\x1b\n" +
-	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
+	"\tis_member\x18\x01 \x03(\bR\bisMember\"E\n" +
+	"\x0fArrivalPosition\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xaa\t\n" +
@@ -1364,62 +1438,64 @@ func file_shard_shardpb_query_proto_rawDescGZIP() []byte {
 	return file_shard_shardpb_query_proto_rawDescData
 }
 
-var file_shard_shardpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_shard_shardpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_shard_shardpb_query_proto_goTypes = []any{
 	(*Query)(nil),                // 0: umbra.shard.Query
 	(*TaskKeys)(nil),             // 1: umbra.shard.TaskKeys
 	(*SlotSet)(nil),              // 2: umbra.shard.SlotSet
-	(*ArtifactKey)(nil),          // 3: umbra.shard.ArtifactKey
-	(*QueryResult)(nil),          // 4: umbra.shard.QueryResult
-	(*CellSummary)(nil),          // 5: umbra.shard.CellSummary
-	(*TimelineStep)(nil),         // 6: umbra.shard.TimelineStep
-	(*WatchRequest)(nil),         // 7: umbra.shard.WatchRequest
-	(*WatchResult)(nil),          // 8: umbra.shard.WatchResult
-	(*ledgerpb.TaskKey)(nil),     // 9: umbra.ledger.TaskKey
-	(*storepb.TaskFilter)(nil),   // 10: umbra.store.TaskFilter
-	(*ledgerpb.Task)(nil),        // 11: umbra.ledger.Task
-	(*ledgerpb.Decision)(nil),    // 12: umbra.ledger.Decision
-	(*ledgerpb.Object)(nil),      // 13: umbra.ledger.Object
-	(*ledgerpb.Setting)(nil),     // 14: umbra.ledger.Setting
-	(*ledgerpb.Policy)(nil),      // 15: umbra.ledger.Policy
-	(*ledgerpb.Quota)(nil),       // 16: umbra.ledger.Quota
-	(*storepb.Usage)(nil),        // 17: umbra.store.Usage
-	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
-	(*ledgerpb.QuotaReport)(nil), // 19: umbra.ledger.QuotaReport
-	(*ledgerpb.TaskCall)(nil),    // 20: umbra.ledger.TaskCall
-	(*ledgerpb.CellClass)(nil),   // 21: umbra.ledger.CellClass
-	(*ledgerpb.Cell)(nil),        // 22: umbra.ledger.Cell
-	(*ledgerpb.Transaction)(nil), // 23: umbra.ledger.Transaction
+	(*ArrivalPosition)(nil),      // 3: umbra.shard.ArrivalPosition
+	(*ArtifactKey)(nil),          // 4: umbra.shard.ArtifactKey
+	(*QueryResult)(nil),          // 5: umbra.shard.QueryResult
+	(*CellSummary)(nil),          // 6: umbra.shard.CellSummary
+	(*TimelineStep)(nil),         // 7: umbra.shard.TimelineStep
+	(*WatchRequest)(nil),         // 8: umbra.shard.WatchRequest
+	(*WatchResult)(nil),          // 9: umbra.shard.WatchResult
+	(*ledgerpb.TaskKey)(nil),     // 10: umbra.ledger.TaskKey
+	(*storepb.TaskFilter)(nil),   // 11: umbra.store.TaskFilter
+	(*ledgerpb.Task)(nil),        // 12: umbra.ledger.Task
+	(*ledgerpb.Decision)(nil),    // 13: umbra.ledger.Decision
+	(*ledgerpb.Object)(nil),      // 14: umbra.ledger.Object
+	(*ledgerpb.Setting)(nil),     // 15: umbra.ledger.Setting
+	(*ledgerpb.Policy)(nil),      // 16: umbra.ledger.Policy
+	(*ledgerpb.Quota)(nil),       // 17: umbra.ledger.Quota
+	(*storepb.Usage)(nil),        // 18: umbra.store.Usage
+	(*storepb.AuditEntry)(nil),   // 19: umbra.store.AuditEntry
+	(*ledgerpb.QuotaReport)(nil), // 20: umbra.ledger.QuotaReport
+	(*ledgerpb.TaskCall)(nil),    // 21: umbra.ledger.TaskCall
+	(*ledgerpb.CellClass)(nil),   // 22: umbra.ledger.CellClass
+	(*ledgerpb.Cell)(nil),        // 23: umbra.ledger.Cell
+	(*ledgerpb.Transaction)(nil), // 24: umbra.ledger.Transaction
 }
 var file_shard_shardpb_query_proto_depIdxs = []int32{
-	9,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
-	9,  // 1: umbra.shard.Query.decisions:type_name -> umbra.ledger.TaskKey
-	10, // 2: umbra.shard.Query.tasks:type_name -> umbra.store.TaskFilter
-	3,  // 3: umbra.shard.Query.artifact:type_name -> umbra.shard.ArtifactKey
+	10, // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
+	10, // 1: umbra.shard.Query.decisions:type_name -> umbra.ledger.TaskKey
+	11, // 2: umbra.shard.Query.tasks:type_name -> umbra.store.TaskFilter
+	4,  // 3: umbra.shard.Query.artifact:type_name -> umbra.shard.ArtifactKey
 	1,  // 4: umbra.shard.Query.requests:type_name -> umbra.shard.TaskKeys
 	2,  // 5: umbra.shard.Query.slot_requests:type_name -> umbra.shard.SlotSet
-	9,  // 6: umbra.shard.TaskKeys.keys:type_name -> umbra.ledger.TaskKey
-	11, // 7: umbra.shard.QueryResult.tasks:type_name -> umbra.ledger.Task
-	12, // 8: umbra.shard.QueryResult.decisions:type_name -> umbra.ledger.Decision
-	5,  // 9: umbra.shard.QueryResult.cells:type_name -> umbra.shard.CellSummary
-	13, // 10: umbra.shard.QueryResult.objects:type_name -> umbra.ledger.Object
-	14, // 11: umbra.shard.QueryResult.settings:type_name -> umbra.ledger.Setting
-	15, // 12: umbra.shard.QueryResult.policy:type_name -> umbra.ledger.Policy
-	16, // 13: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
-	17, // 14: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
-	18, // 15: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
-	19, // 16: umbra.shard.QueryResult.quota_report:type_name -> umbra.ledger.QuotaReport
-	20, // 17: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
-	21, // 18: umbra.shard.QueryResult.cell_classes:type_name -> umbra.ledger.CellClass
-	22, // 19: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	6,  // 20: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	10, // 21: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	23, // 22: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 6: umbra.shard.Query.arrivals:type_name -> umbra.shard.ArrivalPosition
+	10, // 7: umbra.shard.TaskKeys.keys:type_name -> umbra.ledger.TaskKey
+	12, // 8: umbra.shard.QueryResult.tasks:type_name -> umbra.ledger.Task
+	13, // 9: umbra.shard.QueryResult.decisions:type_name -> umbra.ledger.Decision
+	6,  // 10: umbra.shard.QueryResult.cells:type_name -> umbra.shard.CellSummary
+	14, // 11: umbra.shard.QueryResult.objects:type_name -> umbra.ledger.Object
+	15, // 12: umbra.shard.QueryResult.settings:type_name -> umbra.ledger.Setting
+	16, // 13: umbra.shard.QueryResult.policy:type_name -> umbra.ledger.Policy
+	17, // 14: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
+	18, // 15: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
+	19, // 16: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
+	20, // 17: umbra.shard.QueryResult.quota_report:type_name -> umbra.ledger.QuotaReport
+	21, // 18: umbra.shard.QueryResult.refused_calls:type_name -> umbra.ledger.TaskCall
+	22, // 19: umbra.shard.QueryResult.cell_classes:type_name -> umbra.ledger.CellClass
+	23, // 20: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	7,  // 21: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	11, // 22: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	24, // 23: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }
@@ -1449,15 +1525,16 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_QuotaLimitedTenants)(nil),
 		(*Query_RefusedCalls)(nil),
 		(*Query_FeedAfter)(nil),
+		(*Query_Arrivals)(nil),
 	}
-	file_shard_shardpb_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_shard_shardpb_query_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_shardpb_query_proto_rawDesc), len(file_shard_shardpb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

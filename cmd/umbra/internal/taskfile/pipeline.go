@@ -1,7 +1,6 @@
 package taskfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -133,27 +132,12 @@ func expandReferences(spec *umbrav1.TaskSpec, sizes map[string]uint32) {
 
 // AddPrefix renames tasks, which are expanded, with their groups and their references to each other. Their inputs keep their paths.
 func AddPrefix(tasks []*Task, prefix string) {
-	isRenamed := map[string]bool{}
-	for _, task := range tasks {
-		isRenamed[task.RequestID] = true
-	}
-	for _, task := range tasks {
+	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
+	for index, task := range tasks {
+		requests[index] = &umbrav1.SubmitTaskRequest{RequestId: task.RequestID, Spec: task.Spec}
 		task.RequestID = prefix + task.RequestID
-		if task.Spec.Group != "" {
-			task.Spec.Group = prefix + task.Spec.Group
-		}
-		for index, requestID := range task.Spec.DependsOn {
-			if isRenamed[requestID] {
-				task.Spec.DependsOn[index] = prefix + requestID
-			}
-		}
-		for _, input := range task.Spec.Inputs {
-			if isRenamed[input.Task] {
-				input.Path = cmp.Or(input.Path, input.Task)
-				input.Task = prefix + input.Task
-			}
-		}
 	}
+	client.AddPrefix(requests, prefix)
 }
 
 // ListArrays returns the tasks of each array among tasks, which are from ExpandArrays.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -106,4 +107,17 @@ func (t *Task) GetRetrySpec(earlier *umbrav1.TaskSpec) *umbrav1.TaskSpec {
 		spec.EarliestStart = earlier.GetEarliestStart()
 	}
 	return spec
+}
+
+// ToScheduledTask returns the task, which is finished, with times that count from the start of a run.
+func (t *Task) ToScheduledTask() (*umbrav1.ScheduledTask, error) {
+	if !t.isDeadlineRelative || t.Spec.EarliestStart != nil && !t.isStartRelative {
+		return nil, errors.New("the deadline and the earliest start of a scheduled task count from the start of each run: write them as durations, such as 6h")
+	}
+	scheduled := &umbrav1.ScheduledTask{RequestId: t.RequestID, Spec: proto.CloneOf(t.Spec), Deadline: durationpb.New(t.Spec.Deadline.AsTime().Sub(t.now).Round(time.Millisecond))}
+	if t.Spec.EarliestStart != nil {
+		scheduled.EarliestStart = durationpb.New(t.Spec.EarliestStart.AsTime().Sub(t.now).Round(time.Millisecond))
+	}
+	scheduled.Spec.Deadline, scheduled.Spec.EarliestStart = nil, nil
+	return scheduled, nil
 }

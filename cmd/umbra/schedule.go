@@ -1,0 +1,166 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
+)
+
+func newScheduleCommand() *cobra.Command {
+	return addTenantFlag(newClientGroup("schedule", "Submit tasks by cron, once an orbit, or when an artifact arrives", "  umbra schedule list",
+		newScheduleCreateCommand(), newScheduleGetCommand(), newScheduleListCommand(), newScheduleDeleteCommand()))
+}
+
+// addPairsFlag adds a flag that may be repeated, and whose values of the form KEY=VALUE go to pairs.
+func addPairsFlag(command *cobra.Command, pairs *map[string]string, name, usage string) {
+	command.Flags().Func(name, usage+", as `KEY=VALUE`", func(pair string) error { return taskfile.MergePairs(pairs, []string{pair}) })
+}
+
+func newScheduleCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create NAME [FILE...] [flags] [-- COMMAND...]",
+		Short: "Submit tasks at each occurrence of a trigger",
+		Long: "Submit tasks at each occurrence of a trigger. Their deadlines count from the start of each run.\n" +
+			"With --on-artifact, the input $artifact is the one that has arrived.\n\n" + taskSourceHelp,
+		Example: `  umbra schedule create nightly pipeline.yaml --cron '30 2 * * *' --time-zone Europe/Berlin --overlap skip
+  umbra schedule create calibrate --orbit p0 --platform p0 --power 50W --duration 1m --deadline 1h -- ./calibrate
+  umbra schedule create process pipeline.yaml --on-artifact kind=raw`,
+	}
+	trigger := &umbrav1.Trigger{}
+	request := &umbrav1.CreateScheduleRequest{Schedule: &umbrav1.Schedule{Trigger: trigger}}
+	flags := command.Flags()
+	flags.StringVar(&trigger.Cron, "cron", "", "`expression` with five fields, or such as @daily")
+	flags.Func("every", "`duration` between two runs", func(text string) error {
+		interval, err := units.ParseDuration(text)
+		trigger.Cron = fmt.Sprint("@every ", interval)
+		return err
+	})
+	flags.StringVar(&trigger.OrbitPlatform, "orbit", "", "run whenever this `platform` leaves an eclipse")
+	addPairsFlag(command, &trigger.ArtifactLabels, "on-artifact", "run for each new artifact with this label")
+	command.MarkFlagsOneRequired("cron", "every", "orbit", "on-artifact")
+	command.MarkFlagsMutuallyExclusive("cron", "every", "orbit", "on-artifact")
+	flags.StringVar(&trigger.TimeZone, "time-zone", "", "`zone` of --cron, such as Europe/Berlin (default: UTC)")
+	flags.Func("overlap", "`policy` while the previous run is unfinished: allow, skip or wait (default: allow)", func(text string) (err error) {
+		request.Schedule.Overlap, err = parseEnum[umbrav1.OverlapPolicy]("the policy", text)
+		return err
+	})
+	flags.Func("catch-up", "`policy` for the times that have passed in an outage or a wait: all, latest or none (default: all)", func(text string) (err error) {
+		trigger.CatchUp, err = parseEnum[umbrav1.CatchUpPolicy]("the policy", text)
+		return err
+	})
+	flags.BoolVar(&request.Replace, "replace", false, "replace the schedule of this name, if there is one")
+	unnamedCount := 0
+	readTasks := addTaskSourceFlags(command, func(task *taskfile.Task) {
+		if task.RequestID == "" { // A random ID would make each creation differ.
+			unnamedCount++
+			task.RequestID = fmt.Sprint("task", unnamedCount)
+		}
+	})
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 || command.ArgsLenAtDash() == 0 {
+			return newUsageError("expected the NAME of the schedule")
+		}
+		return nil
+	}
+	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		tasks, err := readTasks(arguments[1:])
+		if err != nil {
+			return err
+		}
+		request.Tenant, request.Schedule.Name = cluster.tenant, arguments[0]
+		for _, task := range tasks {
+			scheduled, err := task.ToScheduledTask()
+			if err != nil {
+				return exitError{addOrigin(task, err), exitUsage}
+			}
+			request.Schedule.Tasks = append(request.Schedule.Tasks, scheduled)
+		}
+		response, err := cluster.Schedules.CreateSchedule(command.Context(), request)
+		return printSchedule(command, response.GetSchedule(), err)
+	})
+	return command
+}
+
+func newScheduleGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "get NAME", Short: "Show a schedule and its last runs", Example: "  umbra schedule get nightly", Args: cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			response, err := cluster.Schedules.GetSchedule(command.Context(), &umbrav1.GetScheduleRequest{Tenant: cluster.tenant, Name: arguments[0]})
+			return printSchedule(command, response.GetSchedule(), err)
+		}),
+	}
+}
+
+func newScheduleListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List schedules", Example: "  umbra schedule list", Args: cobra.NoArgs,
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, _ []string) error {
+			response, err := cluster.Schedules.ListSchedules(command.Context(), &umbrav1.ListSchedulesRequest{Tenant: cluster.tenant})
+			if err != nil {
+				return err
+			}
+			return printList(command, iterateSlice(response.Schedules), []any{"NAME", "TRIGGER", "NEXT", "RUNS", "SKIPPED", "LAST RESULT"}, func(schedule *umbrav1.Schedule) []any {
+				var lastResult string
+				if runs := schedule.RecentRuns; len(runs) > 0 {
+					lastResult = describeRunResult(runs[len(runs)-1])
+				}
+				return []any{schedule.Name, describeTrigger(schedule.Trigger), formatTime(schedule.NextTime), schedule.RunCount, schedule.SkippedCount, lastResult}
+			})
+		}),
+	}
+}
+
+func newScheduleDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "delete NAME", Short: "Delete a schedule; the tasks that it has submitted continue", Example: "  umbra schedule delete nightly", Args: cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			response, err := cluster.Schedules.DeleteSchedule(command.Context(), &umbrav1.DeleteScheduleRequest{Tenant: cluster.tenant, Name: arguments[0]})
+			return printOutcome(command, response, err, "Deleted %s", arguments[0])
+		}),
+	}
+}
+
+func describeTrigger(trigger *umbrav1.Trigger) string {
+	switch {
+	case trigger.Cron != "":
+		return fmt.Sprintf("%s (%s)", trigger.Cron, trigger.TimeZone)
+	case trigger.OrbitPlatform != "":
+		return "each orbit of " + trigger.OrbitPlatform
+	}
+	return "each artifact with " + formatLabels(trigger.ArtifactLabels)
+}
+
+func describeRunResult(run *umbrav1.ScheduleRun) string {
+	if run.Skipped {
+		return "skipped"
+	}
+	return cmp.Or(run.Error, "submitted")
+}
+
+func printSchedule(command *cobra.Command, schedule *umbrav1.Schedule, err error) error {
+	return printResponse(command, schedule, err, func(rows *table) {
+		rows.addField("Schedule", schedule.Name)
+		rows.addField("Trigger", describeTrigger(schedule.Trigger))
+		rows.addField("Overlap", strings.ToLower(formatEnum(schedule.Overlap)))
+		rows.addField("Catch up", strings.ToLower(formatEnum(schedule.Trigger.CatchUp)))
+		rows.addField("Next run", formatTimeFrom(schedule.NextTime, time.Now()))
+		if len(schedule.Tasks) > 0 {
+			rows.addField("Each run", formatCount(len(schedule.Tasks), "task"))
+		}
+		rows.addField("Runs", fmt.Sprintf("%d submitted, %d skipped", schedule.RunCount, schedule.SkippedCount))
+		if len(schedule.RecentRuns) > 0 {
+			rows.addRow()
+			rows.addRow("RUN", "STARTED", "ARTIFACT", "RESULT")
+		}
+		for _, run := range schedule.RecentRuns {
+			rows.addRow(markEmptyValues([]any{run.Id, formatTime(run.StartedAt), run.Artifact, describeRunResult(run)})...)
+		}
+	})
+}

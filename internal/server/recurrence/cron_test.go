@@ -1,0 +1,65 @@
+package recurrence
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+)
+
+func parseTime(text string) time.Time { return require.Value(time.Parse(time.RFC3339, text)) }
+
+func TestCronAcrossDaylightSavingTime(t *testing.T) {
+	for _, c := range []struct {
+		cron, zone, start string
+		expected          []string
+	}{
+		{"30 2 * * *", "Europe/Berlin", "2027-03-27T12:00:00Z", []string{"03-28 01:30", "03-29 00:30"}},
+		{"30 2 * * *", "America/New_York", "2027-03-13T12:00:00Z", []string{"03-14 07:30", "03-15 06:30"}},
+		{"30 1 * * *", "America/New_York", "2027-11-06T12:00:00Z", []string{"11-07 05:30", "11-08 06:30"}},
+		{"30 2 * * *", "Europe/Berlin", "2027-10-30T12:00:00Z", []string{"10-31 01:30", "11-01 01:30"}},
+		{"30 * * * *", "Europe/Berlin", "2027-10-31T00:00:00Z", []string{"10-31 00:30", "10-31 01:30", "10-31 02:30"}},
+		{"@daily", "Asia/Kathmandu", "2027-01-01T00:00:00Z", []string{"01-01 18:15", "01-02 18:15"}},
+	} {
+		parsed, next := require.Value(parseCron(&umbrav1.Trigger{Cron: c.cron, TimeZone: c.zone})), parseTime(c.start)
+		var actual []string
+		for range c.expected {
+			next = parsed.findNext(next)
+			actual = append(actual, next.UTC().Format("01-02 15:04"))
+		}
+		if !slices.Equal(actual, c.expected) {
+			t.Errorf("%q in %s occurs at %v UTC, expected %v", c.cron, c.zone, actual, c.expected)
+		}
+	}
+}
+
+func TestCatchUpPolicies(t *testing.T) {
+	for _, c := range []struct {
+		policy   umbrav1.CatchUpPolicy
+		now      string
+		expected []string
+	}{
+		{umbrav1.CatchUpPolicy_CATCH_UP_POLICY_ALL, "02:30:00", []string{"00:00", "01:00", "02:00"}},
+		{umbrav1.CatchUpPolicy_CATCH_UP_POLICY_LATEST, "02:30:00", []string{"02:00"}},
+		{umbrav1.CatchUpPolicy_CATCH_UP_POLICY_NONE, "02:00:30", []string{"02:00"}},
+		{umbrav1.CatchUpPolicy_CATCH_UP_POLICY_NONE, "02:30:00", nil},
+	} {
+		schedule := &umbrav1.Schedule{Trigger: &umbrav1.Trigger{Cron: "@hourly", CatchUp: c.policy}, NextTime: timestamppb.New(parseTime("2027-01-01T00:00:00Z"))}
+		var actual []string
+		for {
+			run := require.Value(takeCronOccurrence(&serverpb.ScheduleRecord{Schedule: schedule}, parseTime("2027-01-01T"+c.now+"Z")))
+			if run == nil {
+				break
+			}
+			actual = append(actual, run.OccurredAt.AsTime().Format("15:04"))
+		}
+		if !slices.Equal(actual, c.expected) || int(schedule.SkippedCount) != 3-len(c.expected) || schedule.NextTime.AsTime().Hour() != 3 {
+			t.Errorf("%s at %s: runs = %v and schedule = {%v}, expected %v, the others skipped, and the next at 03:00", c.policy, c.now, actual, schedule, c.expected)
+		}
+	}
+}
