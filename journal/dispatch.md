@@ -41,6 +41,33 @@ One run each of `wave --flat --load 0.9` for two orbits of 120 s, on 6 x 4 cells
 
 So the benchmark's gain did not appear. The untested guess: this workload has little backlog at a contact, since its tasks arrive steadily with short deadlines, and dispatch can send only what is waiting.
 
+## Postponing for the tasks that expire in a gap
+
+With liveness that follows the plans, real processes gave 0.904, 0.802 and 0.776, against 0.940 in full contact. The meters showed each platform 99% used in contact, and 50 to 85% at the end of
+its gap. Jobs with slack had taken the contact's power, tasks without slack had expired beside them, and nothing was left to fill the end.
+
+The figures are means of `scenario evaluate` over eight seeds of `scenario generate contacts`, or four where marked. In brackets is the share of critical work that finished.
+
+| Design | 50% | 25% | 10% |
+| --- | --- | --- | --- |
+| Fill only free load | 0.890 (0.990) | 0.816 (0.946) | 0.770 (0.857) |
+| The same, from a whole gap's length before (four) | 0.894 (0.991) | 0.814 (0.950) | 0.766 (0.847) |
+| Postpone for any waiter, from a twentieth (four) | 0.901 (0.992) | 0.840 (0.948) | 0.803 (0.847) |
+| The same, from a fifth | 0.906 (0.992) | 0.850 (0.948) | 0.807 (0.832) |
+| Only for waiters that expire in the gap, from a fifth | 0.906 (0.991) | 0.854 (0.950) | 0.815 (0.860) |
+| The same, and free load is filled from a twentieth (chosen) | 0.903 (0.990) | 0.857 (0.948) | 0.818 (0.862) |
+| The same, from half | 0.904 (0.992) | 0.857 (0.946) | 0.813 (0.815) |
+| The same, with relocation of small jobs | 0.905 (0.991) | 0.856 (0.946) | 0.807 (0.848) |
+| One cell of each platform kept for jobs with slack, on the fourth row | 0.901 (0.992) | 0.851 (0.949) | 0.807 (0.834) |
+
+The trade-off against a later critical task appears only if dispatch takes most of a short contact: from half of the gap's length, critical work falls by 0.05 at 10% contact. The chosen leads cost
+it nothing. Five orders of the waiters were within 0.005 of each other.
+
+**What prevents the rest.** The bound ignores contacts. On seed 1, 3.2%, 5.3% and 6.7% of the work has no contact between its arrival and its latest start. A linear program that releases each task on each platform at
+its next contact, knows every arrival and splits jobs freely reaches 0.985, 0.960 and 0.933 of the bound. Full contact reaches 0.95, because a task that needs a whole cell rarely finds one. Those tasks are
+also most of the reachable loss here (6.8 of 11.6 points at 25%): their slack is often under a minute, in which only one or two platforms are in contact. The products, 0.936, 0.912 and 0.886, are an estimate of what an
+online planner of this kind could reach.
+
 ## Points on board
 
 An instance still has one commit. Out of contact a new point replaces it, so the ledger sees only the last. A version that any report has named is never

@@ -9,12 +9,14 @@ import (
 )
 
 // gapFillCount is how often a cell is filled while its horizon is open, for the tasks that arrive meanwhile.
-const gapFillCount = 8
+const gapFillCount = 32
 
 // gapFill is a cell's progress in filling its timeline for a gap.
 type gapFill struct {
 	// position is the time up to which the pass in progress has filled the cell, or 0 between passes.
 	position int64
+	// missedIDs lists the waiters that the pass in progress could not pack.
+	missedIDs []uint64
 	// nextPassAt is when the next pass begins.
 	nextPassAt int64
 }
@@ -35,18 +37,18 @@ func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
 	return Never
 }
 
-// fillGap dispatches the cell's reserved windows, and then waiters into the load that is free until its next contact.
+// fillGap dispatches the cell's reserved windows, then waiters into the load that is free until its next contact, and then those that cannot wait for that.
 // It returns false if it must continue in the next Tick.
 func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	horizon, progress := p.findHorizon(now, cell), &cell.gapFill
 	if !horizon.IsOpen(now) || now < progress.nextPassAt || cell.isCordoned {
-		progress.position = 0
+		progress.position, progress.missedIDs = 0, nil
 		return true
 	}
 	if progress.position == 0 {
 		p.dispatchCellTasks(now, cell)
 	}
-	for progress.position = max(now, progress.position); ; {
+	for progress.position = max(now, progress.position); now >= horizon.FillsAt; {
 		steps := cell.Timeline.Steps(progress.position)
 		if len(steps) < 2 || steps[1].Start >= horizon.End {
 			break
@@ -56,6 +58,9 @@ func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 			return false
 		}
 		progress.position = start
+	}
+	if !p.packGap(now, cell, horizon) {
+		return false
 	}
 	*progress = gapFill{nextPassAt: now + (horizon.ClosesAt-horizon.OpensAt)/gapFillCount}
 	return true

@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // newShardBeforeGap returns one cell that is out of contact from 20 s to 120 s.
@@ -88,4 +89,19 @@ func TestDispatchedJobsFitInMemoryTogether(t *testing.T) {
 	s.submitMany("job", 20, 800, 30*second, hour, func(spec *pb.Spec) { spec.MemoryBytes = 1 << 28 })
 	s.advance(19 * second)
 	expectEqual(t, "instances", s.state.Cell("p0-c0").JobCount, 4)
+}
+
+func TestTaskThatExpiresInTheGapPostponesJobsWithSlack(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submitMany("flexible", 16, 100, 60*second, hour, asBatch)
+	s.submitMany("backlog", 100, 100, 60*second, hour, asBatch)
+	s.submitMany("tight", 8, 100, 40*second, 70*second, asBatch)
+	s.advance(19 * second)
+
+	for index := range 8 {
+		expectEqual(t, "status of a tight task", s.tasks[fmt.Sprint("tight", index)].Status, pb.Status_STATUS_STARTED)
+	}
+	for task := range s.state.Cell("p0-c0").StartedTasks {
+		expectEqual(t, fmt.Sprint("uncovered work of ", task.RequestId), lifecycle.ComputeUncoveredWork(task), 0)
+	}
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// Times are milliseconds. journal/dispatch.md measures leadDivisor.
+// Times are milliseconds. journal/dispatch.md measures the divisors.
 const (
-	// A platform is filled for a gap from 1/leadDivisor of that gap's length before it, and at least minLead.
-	// Until then, a late critical task displaces nothing. From then on, the inputs are staged.
-	leadDivisor = 20
-	minLead     = 3_000
+	// Dispatch begins 1/leadDivisor of a gap's length before it, for the tasks that cannot wait until its end. The others
+	// follow from 1/fillLeadDivisor, so that they take only what remains. Either lead is at least minLead.
+	leadDivisor     = 5
+	fillLeadDivisor = 20
+	minLead         = 3_000
 	// deliveryMargin before a gap, a schedule may no longer reach its cell.
 	deliveryMargin = 500
 	// reconnectionTime after a gap, a cell may still lack its session.
@@ -24,16 +25,20 @@ const (
 )
 
 // Horizon describes the dispatch for one gap. During [OpensAt, ClosesAt), jobs that start before End get their epochs.
-type Horizon struct{ OpensAt, ClosesAt, End int64 }
+// From FillsAt, any waiting task may take the free load.
+type Horizon struct{ OpensAt, FillsAt, ClosesAt, End int64 }
 
 // FindHorizon returns the horizon of the platform's present or next gap. All its times are timeline.Forever if there is none.
 func FindHorizon(state *ledger.State, platform string, now int64) Horizon {
 	start, end, hasGap := state.GetNextGap(platform, now)
 	if !hasGap || end == timeline.Forever { // No result would return from a gap without an end.
-		return Horizon{timeline.Forever, timeline.Forever, timeline.Forever}
+		return Horizon{timeline.Forever, timeline.Forever, timeline.Forever, timeline.Forever}
 	}
 	length := min(end-start, maxLength)
-	return Horizon{OpensAt: start - max(minLead, length/leadDivisor), ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime}
+	return Horizon{
+		OpensAt: start - max(minLead, length/leadDivisor), FillsAt: start - max(minLead, length/fillLeadDivisor),
+		ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime,
+	}
 }
 
 // KeepsWindow reports whether the advance reservation of task stands although its cell is silent, because it follows a planned gap.

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+)
+
+// maxMissesPerPacking bounds the waiters for which one pass over a cell plans in vain.
+const maxMissesPerPacking = 32
+
+// packGap dispatches waiters that would expire before the cell's next contact, by postponing jobs that still meet their deadlines.
+// A gap's end is otherwise idle, since only the tasks that wait at its start can fill it. It returns false if it must continue in the next Tick.
+func (p *Planner) packGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool {
+	progress := &cell.gapFill
+	for _, w := range p.listExpiringWaiters(cell, horizon.End) {
+		switch {
+		case len(progress.missedIDs) == maxMissesPerPacking:
+			return true
+		case !p.committer.IsWithinCostLimit():
+			return false
+		case !slices.Contains(progress.missedIDs, w.id) && !p.dispatchByPostponing(now, w, cell):
+			progress.missedIDs = append(progress.missedIDs, w.id)
+		}
+	}
+	return true
+}
+
+// listExpiringWaiters returns the first waiters of each of the cell's queues that have neither an instance nor a window, and
+// expire before end. They are in order of tier, and then the largest first, since small ones fit around it.
+func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*waiter) {
+	pools := []*waitQueues{&cell.platform.queues, &p.fleet.all.queues}
+	for _, constrained := range p.fleet.constrainedPools {
+		if constrained.hasWaitersFor(cell) {
+			pools = append(pools, &constrained.queues)
+		}
+	}
+	for _, queues := range pools {
+		for row, occupied := range queues.occupied {
+			for mask := occupied; mask != 0; mask &= mask - 1 {
+				entry := queues.rows[row][bits.TrailingZeros64(mask)].first
+				for count := 0; entry != nil && count < maxMissesPerQueue; entry, count = entry.next, count+1 {
+					if w := entry.waiter; w.reservedCell == nil && w.end-w.work/w.power < end {
+						waiters = append(waiters, w)
+					}
+				}
+			}
+		}
+	}
+	p.committer.AddCost(int64(1 + len(waiters)/4))
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(b.work, a.work)) })
+	return waiters
+}
+
+// dispatchByPostponing gives the waiter's task an instance on the cell if no job there loses its deadline for it, and reports whether it has.
+func (p *Planner) dispatchByPostponing(now int64, w *waiter, cell *cellEntry) bool {
+	old := p.state.Task(w.id)
+	if p.committer.AddCost(1); p.backlog.waiters[w.id] != w || ledger.IsStarted(old) || !p.fleet.mayPostponeOn(now, old, cell) {
+		return false
+	}
+	_, isHeld := p.checkPolicy(old, w.owner)
+	if _, isBlocked := p.checkHost(old, cell); isHeld || isBlocked {
+		return false
+	}
+	plan := p.newCellPlan(now, cell)
+	if !plan.AddTask(old, now, p.classifyTask(old, w.owner), preemption.LevelDelay) {
+		return false
+	}
+	p.scratch.retainLastPlan()
+	if plan = p.delayPlanForSaves(now, plan, old, preemption.LevelDelay); !p.canDispatch(now, old, cell, plan.Incoming[0].Start) {
+		return false
+	}
+	nominee, task := p.nominateIncoming(now, plan, old), lifecycle.CopyTask(old)
+	return p.committer.CommitTasks(now, append(p.applyNomination(now, task, &nominee), task)...) == nil
+}
