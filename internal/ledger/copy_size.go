@@ -10,11 +10,12 @@ import (
 
 // EstimateFullCopyBytes returns the bytes on the link of a periodic copy to a cell that holds no version of the task.
 func EstimateFullCopyBytes(task *ledgerpb.Task) int64 {
-	byteCount := GetResumePoint(task).GetContent().GetStateBytes()
-	if byteCount == 0 {
-		byteCount = GetCheckpointBytes(task.Spec)
-	}
-	return scaleByMillionths(byteCount, cmp.Or(task.Recovery.GetFullCopyMillionths(), 1e6))
+	return scaleByMillionths(GetSavedStateBytes(task), cmp.Or(task.Recovery.GetFullCopyMillionths(), task.Recovery.GetExpectedCopyMillionths(), 1e6))
+}
+
+// GetSavedStateBytes returns the size of the task's last saved state, or the declared size before that has any data.
+func GetSavedStateBytes(task *ledgerpb.Task) int64 {
+	return cmp.Or(GetResumePoint(task).GetContent().GetStateBytes(), GetCheckpointBytes(task.Spec))
 }
 
 // EstimateDeltaBytes returns the bytes on the link of a periodic copy to the holder of the previous one.

@@ -68,3 +68,16 @@ func TestLocalIntervalFollowsMeasuredPause(t *testing.T) {
 		}
 	}
 }
+
+func TestNewJobIsExpectedToCompressAsTheMeasuredShareOfAllState(t *testing.T) {
+	d := newPointPlane(t)
+	measured := d.submit("p0-c0", withLargeState)
+	d.recordMeasuredPoint(measured, withTransferredBytes(10e9), d.findPartner(measured))
+
+	task := d.state.Task(d.submit("p0-c1", withLargeState))
+
+	// 40 GB are saved of two states of 50 GB.
+	if actual := ledger.EstimateFullCopyBytes(task); actual != 30e9 {
+		t.Errorf("EstimateFullCopyBytes = %d, expected 30e9", actual)
+	}
+}

@@ -54,6 +54,7 @@ func (t periodicTraffic) computeShare(backplaneRate, backplaneCount, poolPercent
 // bandwidthCharge is what one object adds to the platforms' periodic traffic.
 type bandwidthCharge struct {
 	dirtyBytes int64
+	savings    copySavings
 	crossings  []crossing
 }
 
@@ -71,7 +72,7 @@ func (m *Manager) updateBandwidthCharge(id uint64) {
 		delete(m.bandwidthCharges, id)
 		return
 	}
-	charge := bandwidthCharge{dirtyBytes: ledger.EstimateDeltaBytes(task)}
+	charge := bandwidthCharge{dirtyBytes: ledger.EstimateDeltaBytes(task), savings: measureCopySavings(task)}
 	for _, replica := range object.Replicas {
 		if rate := m.computeReplicaRate(task, replica); rate > 0 {
 			charge.crossings = append(charge.crossings, crossing{m.FindPlatformOf(replica.Cell), rate})
@@ -109,6 +110,7 @@ func computeBacklogRate(task *ledgerpb.Task) int64 {
 }
 
 func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {
+	m.copySavings.add(charge.savings, sign)
 	for _, crossing := range charge.crossings {
 		crossing.platform.traffic.add(crossing.bytesPerSecond, charge.dirtyBytes, sign)
 		m.totalTraffic.add(crossing.bytesPerSecond, charge.dirtyBytes, sign)

@@ -57,6 +57,7 @@ type lossModel struct {
 
 // PlanSaves sets the checkpoint interval and the intervals of the recovery points of task, a new record on cell.
 func (m *Manager) PlanSaves(task *ledgerpb.Task, cell *ledger.Cell) {
+	m.predictCopyRatio(task)
 	applySavePlan(task, m.chooseSavePlan(task, cell))
 }
 
@@ -68,6 +69,7 @@ func (m *Manager) ReplanSaves(now int64, task *ledgerpb.Task) {
 	}
 	charge := m.bandwidthCharges[task.Id]
 	m.countCharge(charge, -1)
+	m.predictCopyRatio(task)
 	plan := m.chooseSavePlan(task, m.state.Cell(task.Cell))
 	m.countCharge(charge, 1)
 	isClose := func(a, b int64) bool { return max(a-b, b-a) <= min(a, b)/replanDivisor }

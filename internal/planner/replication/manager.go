@@ -35,6 +35,7 @@ type Manager struct {
 	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
 	bandwidthCharges map[uint64]bandwidthCharge
 	totalTraffic     periodicTraffic
+	copySavings      copySavings
 	// requiredCopies and requiredPlatforms are what the objects were last planned for.
 	requiredCopies, requiredPlatforms int
 	moveCount, evacuatingCellCount    int

@@ -35,3 +35,35 @@ func (m *Manager) RecordSaveCost(task *ledgerpb.Task, report *ledgerpb.Checkpoin
 		addSample(&recovery.DeltaBytes, report.TransferredBytes)
 	}
 }
+
+// copySavings sums the states of jobs, and the bytes by which their measured full copies are smaller.
+type copySavings struct{ stateBytes, savedBytes int64 }
+
+func measureCopySavings(task *ledgerpb.Task) copySavings {
+	savings := copySavings{stateBytes: ledger.GetSavedStateBytes(task)}
+	if task.Recovery.GetFullCopyMillionths() > 0 {
+		savings.savedBytes = savings.stateBytes - ledger.EstimateFullCopyBytes(task)
+	}
+	return savings
+}
+
+func (s *copySavings) add(other copySavings, sign int64) {
+	s.stateBytes += sign * other.stateBytes
+	s.savedBytes += sign * other.savedBytes
+}
+
+// predictCopyRatio gives task, a new record, the mean ratio of the charged jobs until it has its own. Each job without a measurement
+// counts as incompressible, so that a few small states cannot overload the link with many large ones. A job that takes
+// no recovery points cannot be slowed down afterwards, and keeps its declaration.
+func (m *Manager) predictCopyRatio(task *ledgerpb.Task) {
+	if !m.mayTakePoints(task) || task.Recovery.GetFullCopyMillionths() > 0 {
+		return
+	}
+	var millionths int64
+	if savings := m.copySavings; savings.savedBytes > 0 {
+		millionths = int64(1e6 - 1e6*float64(savings.savedBytes)/float64(savings.stateBytes+ledger.GetSavedStateBytes(task)))
+	}
+	if millionths != task.Recovery.GetExpectedCopyMillionths() {
+		lifecycle.EditRecovery(task).ExpectedCopyMillionths = millionths
+	}
+}
