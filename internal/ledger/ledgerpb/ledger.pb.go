@@ -2184,15 +2184,17 @@ type Recovery struct {
 	WaitUntil int64 `protobuf:"varint,6,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
 	// The failed restores of the image of the last point.
 	FailedResumeCount uint32 `protobuf:"varint,7,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
-	// The rest are means of recent measurements, and 0 before the first. See ledger.EstimateFullCopyBytes.
+	// The next three are means of recent measurements, and 0 before the first. See ledger.EstimateFullCopyBytes.
 	// The bytes that a copy to a cell without a version sends, for each million bytes of state.
 	FullCopyMillionths int64 `protobuf:"varint,480,opt,name=full_copy_millionths,json=fullCopyMillionths,proto3" json:"full_copy_millionths,omitempty"`
 	// The bytes that a copy to the holder of the previous one sends.
 	DeltaBytes int64 `protobuf:"varint,481,opt,name=delta_bytes,json=deltaBytes,proto3" json:"delta_bytes,omitempty"`
 	// For how long a capture stops the job.
-	PausedTime    int64 `protobuf:"varint,482,opt,name=paused_time,json=pausedTime,proto3" json:"paused_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PausedTime int64 `protobuf:"varint,482,opt,name=paused_time,json=pausedTime,proto3" json:"paused_time,omitempty"`
+	// What the planner expects for full_copy_millionths from the shard's other jobs; 0 for a million.
+	ExpectedCopyMillionths int64 `protobuf:"varint,483,opt,name=expected_copy_millionths,json=expectedCopyMillionths,proto3" json:"expected_copy_millionths,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2291,6 +2293,13 @@ func (x *Recovery) GetDeltaBytes() int64 {
 func (x *Recovery) GetPausedTime() int64 {
 	if x != nil {
 		return x.PausedTime
+	}
+	return 0
+}
+
+func (x *Recovery) GetExpectedCopyMillionths() int64 {
+	if x != nil {
+		return x.ExpectedCopyMillionths
 	}
 	return 0
 }
@@ -5244,7 +5253,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
 	"deviceMaskB\f\n" +
 	"\n" +
-	"_exit_code\"\xba\x03\n" +
+	"_exit_code\"\xf5\x03\n" +
 	"\bRecovery\x12%\n" +
 	"\x0elocal_interval\x18\x01 \x01(\x03R\rlocalInterval\x12)\n" +
 	"\x10partner_interval\x18\x02 \x01(\x03R\x0fpartnerInterval\x12*\n" +
@@ -5258,7 +5267,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vdelta_bytes\x18\xe1\x03 \x01(\x03R\n" +
 	"deltaBytes\x12 \n" +
 	"\vpaused_time\x18\xe2\x03 \x01(\x03R\n" +
-	"pausedTime\"x\n" +
+	"pausedTime\x129\n" +
+	"\x18expected_copy_millionths\x18\xe3\x03 \x01(\x03R\x16expectedCopyMillionths\"x\n" +
 	"\vEngineFault\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12,\n" +
 	"\x12is_restore_failure\x18\x02 \x01(\bR\x10isRestoreFailure\x12#\n" +

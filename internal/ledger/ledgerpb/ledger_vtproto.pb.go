@@ -1866,6 +1866,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedCopyMillionths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedCopyMillionths))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.PausedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedTime))
 		i--
@@ -5095,6 +5102,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.PausedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedTime))
+	}
+	if m.ExpectedCopyMillionths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedCopyMillionths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11277,6 +11287,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PausedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 483:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedCopyMillionths", wireType)
+			}
+			m.ExpectedCopyMillionths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedCopyMillionths |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
