@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from pathlib import Path
 
 from api import Json
@@ -53,7 +54,7 @@ class Cluster:
 
     def get_flag(self, name: str, flag: str) -> str:
         arguments: list[str] = self.processes[name]["argv"]
-        return arguments[arguments.index(flag) + 1]
+        return [value for name, value in pairwise(arguments) if name == flag][-1]
 
     def send_signal(self, names: list[str], number: signal.Signals) -> None:
         for name in names:

@@ -15,6 +15,7 @@ APPROVAL_THRESHOLD_WATTS = 600
 NOMINAL_POWER_WATTS, SAFETY_POWER_WATTS = 2000, 200
 # The first has this running power as its own quota, and the second as the policy's default.
 CAPPED_TENANTS, CAPPED_POWER_WATTS = ["capped", "capped-by-default"], 900
+CAPPED_DEVICE_COUNT = 1.5
 ENERGY_TENANT, CAPPED_ENERGY_WATT_HOURS = "capped-energy", 1
 COUNT_TENANT, CAPPED_TASK_COUNT = "capped-count", 12
 FLOODING_TENANT = "flooding"
@@ -116,6 +117,12 @@ class History:
             and task["requestId"].startswith(call["request"].get("requestIdPrefix", ""))
         ]
 
+    def list_job_events(self, kind: str) -> list[Json]:
+        """Returns the cells' events of one kind, such as STARTED, each with its "time" in seconds."""
+        events = (event for batch in self.events["job_events"] for event in batch["events"])
+        matching = (event for event in events if event["kind"] == f"JOB_EVENT_KIND_{kind}")
+        return [event | {"time": get_number(event, "timeUnixNanos") / 1e9} for event in matching]
+
     def list_reported_keys(self, field: str) -> set[Key]:
         """Returns the tasks in one list of the reports of a restore."""
         reports = [report for event in self.events["restore"] for report in event["reports"]]
@@ -129,3 +136,8 @@ class History:
     def is_in_outage(self, time: float) -> bool:
         """Reports whether time is in an outage or its grace period."""
         return any(outage["start"] <= time <= outage["time"] + GRACE_SECONDS for outage in self.events["outage"])
+
+    def is_in_gap(self, cell: str, time: float) -> bool:
+        """Reports whether time is in a gap of the cell's ground link, or in its grace period."""
+        gaps = (gap for gap in self.events["gap"] if get_platform(cell) in gap["platforms"])
+        return any(gap["start"] <= time <= gap["end"] + GRACE_SECONDS for gap in gaps)

@@ -17,14 +17,14 @@ from checks import CHECKS
 from cluster import Cluster
 from disturbances import Disturber, list_fault_names
 from faults import CELL_FAULT_NAMES
+from gaps import GapInjector, equip_fleet
 from grpc_api import GrpcClient
 from history import History, get_number
-from link_faults import LinkInjector
 from restore import RESTORE_CHECK_NAMES, play_restore
 from restore_checks import LOADED_RESTORE_CHECK_NAMES, remove_lost_results
 from workload import Workload
 
-FAULT_NAMES = list_fault_names(LinkInjector)
+FAULT_NAMES = list_fault_names(GapInjector)
 FINISH_TIMEOUT_SECONDS = 120
 PRINTED_VIOLATION_COUNT = 5
 
@@ -58,13 +58,16 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
     if arguments.large:
         flags += ["--platforms", 40, "--cells-per-platform", 16, "--cells-per-process", 16]
         flags += ["--orbits", "--time-scale", 20]
-        fault_names = [name for name in fault_names if name not in CELL_FAULT_NAMES]
+        fault_names = [name for name in fault_names if name not in CELL_FAULT_NAMES and not name.startswith("gap")]
     else:
         flags += ["--platforms", 3 * arguments.shards, "--cells-per-platform", 3]
+        flags += ["--agent-flag=--stand-in-gpus=2", "--agent-flag=--device-power=5W"]
     cluster = Cluster(arguments.binary.resolve(), arguments.directory.resolve() / "cluster", list(map(str, flags)))
     try:
+        if not arguments.large and not arguments.restore:
+            equip_fleet(cluster)
         workload = create_workload(arguments, cluster.config_path, recorder)
-        injector = LinkInjector(cluster, workload, arguments.seed)
+        injector = GapInjector(cluster, workload, arguments.seed)
         if arguments.restore:
             return play_restore(injector)
         workload.start()

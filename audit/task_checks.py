@@ -246,7 +246,7 @@ def check_completion(history: History) -> Violations:
     for key, task in history.final_tasks.items():
         if task["spec"]["labels"]["job"] == "exceed":
             continue
-        is_canary = task["spec"]["labels"]["job"] != "filler"
+        is_canary = task["spec"]["labels"]["job"] != "filler" and "optional" not in task["spec"]["labels"]
         if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or task.get("exitCode"):
             yield f"{key} is {task['state']}: {task.get('failure') or task['decision']['reason']}"
 

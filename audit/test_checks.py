@@ -31,7 +31,7 @@ def format_time(second: int) -> str:
     return f"2027-01-01T00:00:{second:02}Z"
 
 
-def build_job_event(kind: str, time: int = 0) -> Json:
+def build_job_event(kind: str, time: int = (int(ORIGIN) + 2) * 10**9) -> Json:
     instance = {"tenant": KEY[0], "requestId": KEY[1], "epoch": "1", "cell": "p0-c0"}
     return instance | {"kind": f"JOB_EVENT_KIND_{kind}", "timeUnixNanos": str(time)}
 
@@ -310,6 +310,64 @@ MUTATIONS: list[tuple[str, str, Any]] = [
 ]
 
 
+def format_nanos(second: float) -> str:
+    return str(int((ORIGIN + second) * 1e9))
+
+
+def build_gap_events() -> Events:
+    """Returns a variant whose task is dispatched at 2 s, runs from 10 s to 15 s in a gap, and succeeds at 31 s."""
+    events = build_events()
+    gap = {"start": ORIGIN + 5, "end": ORIGIN + 30, "time": ORIGIN + 40, "platforms": ["p0"], "keys": [KEY]}
+    facts = dict.fromkeys(["is_planned", "is_undisturbed", "keeps_jobs", "has_finished"], True)
+    events["gap"] = {"kind": "gap", **gap, **facts}
+    segment = {"start": format_time(10), "end": format_time(16), "powerWatts": 700}
+    set_value(events, "running.commit.tasks.0.reservation", [segment])
+    set_value(events, "finished.commit.time", format_time(31))
+    set_value(events, "jobs.events.0.timeUnixNanos", format_nanos(10))
+    set_value(events, "jobs.events.1.timeUnixNanos", format_nanos(15))
+    set_value(events, "results.log", f"saved 0 {compute_digest(events['results']['outputs']['0'])}\n")
+    return events
+
+
+RESTART = {"decidedAt": format_time(31), "reason": {"code": "REASON_CODE_CELL_LOST"}}
+GAP_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("gap_commits", "finished.commit.time", format_time(20)),
+    ("earliest_starts", "final.task.spec.earliestStart", format_time(11)),
+    ("dispatch", "jobs.events.0.timeUnixNanos", format_nanos(16)),
+    ("dispatch", "running.commit.tasks.0.epoch", DELETE),
+    ("gap_restarts", "gap.has_finished", False),
+    ("gap_restarts", "finished.commit.tasks.0.decision", RESTART),
+    ("gap_results", "finished.commit.tasks.0.state", "TASK_STATE_REJECTED"),
+    ("gap_results", "jobs.events.0.timeUnixNanos", format_nanos(31)),
+    ("local_points", "results.outputs.0", "other"),
+]
+
+
+def build_device_events() -> Events:
+    """Returns a variant whose task has device 0 from 2 s to 5 s, and a task of another tenant device 1 from 4 s."""
+    events = build_events()
+    task = events["running"]["commit"]["tasks"][0]
+    task["spec"] |= {"resources": {"gpu": 0.5}, "requirements": {"parity": "0"}}
+    task["deviceIndexes"] = [0]
+    other = json.loads(json.dumps(task)) | {"tenant": CAPPED_TENANTS[0], "deviceIndexes": [1]}
+    events["running"]["commit"]["tasks"].append(other)
+    set_value(events, "fleet.cells.0.labels", {"parity": "0"})
+    set_value(events, "jobs.events.0.timeUnixNanos", format_nanos(2))
+    set_value(events, "jobs.events.1.timeUnixNanos", format_nanos(5))
+    events["jobs"]["events"].append(build_job_event("STARTED", int(format_nanos(4))) | {"tenant": other["tenant"]})
+    return events
+
+
+DEVICE_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("requirements", "fleet.cells.0.labels.parity", "1"),
+    ("requirements", "running.commit.tasks.0.move", {"targetCell": "p1-c0"}),
+    ("device_assignments", "running.commit.tasks.1.deviceIndexes", [0]),
+    ("device_assignments", "running.commit.tasks.1.deviceIndexes", [1, 2]),
+    ("device_use", "running.commit.tasks.1.deviceIndexes", [0]),
+    ("device_quota", "running.commit.tasks.1.spec.resources.gpu", 2),
+]
+
+
 class ChecksTest(unittest.TestCase):
     def test_valid_history_passes(self) -> None:
         history = History(list(build_events().values()))
@@ -321,6 +379,22 @@ class ChecksTest(unittest.TestCase):
                 events = build_events()
                 set_value(events, path, value)
                 self.assertTrue(list(CHECKS[name](History(list(events.values())))))
+
+    def test_each_mutation_of_a_variant_is_found(self) -> None:
+        for build_variant, mutations in ((build_gap_events, GAP_MUTATIONS), (build_device_events, DEVICE_MUTATIONS)):
+            for name, path, value in mutations:
+                with self.subTest(check=name, path=path):
+                    events = build_variant()
+                    self.assertFalse(find_violations(name, events))
+                    set_value(events, path, value)
+                    self.assertTrue(find_violations(name, events))
+
+    def test_gap_excuses_only_the_limits_of_its_platforms(self) -> None:
+        events = build_events() | {"gap": build_gap_events()["gap"]}
+        set_value(events, "cells.response.cells.0.powerLimitWatts", 1001)
+        self.assertFalse(find_violations("limit_cuts", events))
+        set_value(events, "gap.platforms", ["p1"])
+        self.assertTrue(find_violations("limit_cuts", events))
 
     def test_conflict_with_missing_task_is_found(self) -> None:
         events = build_events()
@@ -414,4 +488,4 @@ class ChecksTest(unittest.TestCase):
                     self.assertEqual(bool(find_violations(check_name, events)), is_violation)
 
     def test_each_check_has_a_mutation(self) -> None:
-        self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))
+        self.assertEqual({name for name, _, _ in MUTATIONS + GAP_MUTATIONS + DEVICE_MUTATIONS}, set(CHECKS))

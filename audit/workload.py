@@ -19,6 +19,7 @@ from cluster import wait_until
 from grpc_api import GrpcClient
 from history import (
     APPROVAL_THRESHOLD_WATTS,
+    CAPPED_DEVICE_COUNT,
     CAPPED_ENERGY_WATT_HOURS,
     CAPPED_POWER_WATTS,
     CAPPED_TASK_COUNT,
@@ -36,7 +37,7 @@ from python_canary import run_python_canary
 TENANTS = ["example", "korin-survey"]
 JOB_DIRECTORY = Path(__file__).parent / "jobs"
 # A canary is a small task with a distant deadline that nobody cancels, so it must succeed.
-CANARY_COUNTS = {"chain": 5, "retry": 1, "fold": 2, "long-fold": 3, "synthetic": 6}
+CANARY_COUNTS = {"chain": 4, "local": 2, "retry": 1, "fold": 2, "long-fold": 3, "synthetic": 6}
 CANARY_DEADLINE_SECONDS = 3000
 # Request IDs that differ only in these are different tasks.
 ID_SUFFIXES = ["\u00e9", "e\u0301", "\u00c9", "\u00e9 ", "\u00e9\0", "\u00e9/" + "x" * 230]
@@ -57,6 +58,7 @@ class Workload:
         cells = client.list_pages("FleetService/ListCells", "cells")
         self.cells = [cell["name"] for cell in cells]
         self.cell_count, self.platforms = len(cells), sorted({cell["platform"] for cell in cells})
+        self.has_devices = all("devices" in cell and "parity" in cell["labels"] for cell in cells)
         self.request_numbers = itertools.count(seed * 1_000_000)
         self.write_numbers = itertools.count(1)
         # A large fleet gets more tasks, and longer ones.
@@ -73,7 +75,7 @@ class Workload:
         for tenant in [*TENANTS, FLOODING_TENANT, *CAPPED_TENANTS, ENERGY_TENANT, COUNT_TENANT]:
             self.client.tokens[tenant] = self.client.create_token(tenant)["token"]
         own_quotas: dict[str, Json] = {tenant: {} for tenant in [*TENANTS, FLOODING_TENANT]} | {
-            CAPPED_TENANTS[0]: {"runningPowerWatts": CAPPED_POWER_WATTS},
+            CAPPED_TENANTS[0]: {"runningPowerWatts": CAPPED_POWER_WATTS, "devices": CAPPED_DEVICE_COUNT},
             ENERGY_TENANT: {"reservedEnergyWattHours": CAPPED_ENERGY_WATT_HOURS},
             COUNT_TENANT: {"liveTasks": CAPPED_TASK_COUNT},
         }
@@ -173,9 +175,8 @@ class Workload:
                 for response in self.client.read_stream(OPERATOR, "SimulatorService/Observe", {}, endpoint):
                     if "samples" in response:
                         self.record_event("meters", samples=response["samples"])
-                    if events := [
-                        e for e in response.get("jobEvents", []) if e["kind"].endswith(("STARTED", "EXITED"))
-                    ]:
+                    kinds = ("STARTED", "STOPPED", "EXITED")
+                    if events := [event for event in response.get("jobEvents", []) if event["kind"].endswith(kinds)]:
                         self.record_event("job_events", events=events)
             self.record_event("meters", samples=[])
             time.sleep(0.1)
@@ -241,6 +242,10 @@ class Workload:
         }
         if choose.random() < 0.1:
             spec["earliestStart"] = format_time(choose.uniform(0, 3))
+        if self.has_devices and choose.random() < 0.15:
+            spec["resources"] = {"gpu": choose.choice([0.3, 0.5, 1, 1, 2])}
+        if self.has_devices and choose.random() < 0.1:
+            spec["requirements"] = {"parity": choose.choice("01")}
         number, suffix_index = divmod(next(self.request_numbers), len(ID_SUFFIXES))
         return {"requestId": f"task-{number}-{ID_SUFFIXES[suffix_index]}", "spec": spec}
 
@@ -333,6 +338,8 @@ class Workload:
             spec |= {"inputs": [{"artifact": request_id, "path": "input"}], "outputPaths": ["result"]}
         else:
             environment["UMBRA_CHECKPOINTS"] = "explicit"
+        if job == "local":
+            environment["SAVE_LOCALLY"] = "true"
         if job == "retry":
             environment["FAIL_STEP"], spec["maxAttempts"] = "3", 2
         command = ["/bin/sh", "-c", (JOB_DIRECTORY / ("fold.sh" if job == "fold" else "chain.sh")).read_text()]
@@ -354,7 +361,9 @@ class Workload:
 
     def submit_canary(self, tenant: str, job: str) -> Json:
         request_id = f"{job}-{next(self.request_numbers)}"
-        request = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, job)}
+        request: Json = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, job)}
+        if self.has_devices and self.random.random() < 0.3:
+            request["spec"] |= {"resources": {"gpu": 0.5}, "requirements": {"parity": "0"}}
         return dict(self.client.call_with_retries(tenant, "TaskService/SubmitTask", request)["task"])
 
     def run_canary(self, job: str) -> None:

@@ -1,6 +1,7 @@
 # A cooperating job that is neither deterministic nor crash-safe. Each output names the previous
 # output, and the digest of the state before and after its step. A repeated, skipped or wrongly
 # restored step therefore breaks the chain. With FAIL_STEP, the first instance fails in that step.
+# With SAVE_LOCALLY, each step ends in a recovery point on the job's own disk.
 set -eu
 compute_state_digest() { (cat tree/* blob; stat -c '%n %a %s' tree/*; readlink link) | sha256sum | cut -c-64; }
 if [ ! -e step ]; then
@@ -26,6 +27,12 @@ while [ "$(cat step)" -lt "$STEP_COUNT" ]; do
     "$step" "$UMBRA_EPOCH" "$(cat previous)" "$before" "$(compute_state_digest)" >/tmp/output
   sha256sum </tmp/output | cut -c-64 >previous
   name=$(printf 'step-%06d' "$step")
-  umbra job commit-output --name "$name" /tmp/output
-  echo "committed $name $(cat previous)"
+  if [ -n "${SAVE_LOCALLY:-}" ]; then
+    curl --silent --show-error --fail --unix-socket "$UMBRA_SOCKET" --upload-file /tmp/output "http://job/outputs/$name"
+    umbra job checkpoint --local
+    echo "saved $name $(cat previous)"
+  else
+    umbra job commit-output --name "$name" /tmp/output
+    echo "committed $name $(cat previous)"
+  fi
 done
