@@ -247,7 +247,8 @@ def check_completion(history: History) -> Violations:
         if task["spec"]["labels"]["job"] == "exceed":
             continue
         is_canary = task["spec"]["labels"]["job"] != "filler" and "optional" not in task["spec"]["labels"]
-        if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or task.get("exitCode"):
+        has_failed = task.get("exitCode") and "did not exit" not in task.get("failure", "")
+        if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or has_failed:
             yield f"{key} is {task['state']}: {task.get('failure') or task['decision']['reason']}"
 
 

@@ -242,6 +242,11 @@ class Workload:
         }
         if choose.random() < 0.1:
             spec["earliestStart"] = format_time(choose.uniform(0, 3))
+        if choose.random() < 0.1:
+            del spec["synthetic"]
+            # Some of these programs overrun, and run on a lease until they exit or reach their deadline.
+            spec["exec"] = {"command": ["sleep", f"{duration * choose.choice([0.3, 0.9, 1.6]):.3f}"]}
+            spec |= {"memoryBytes": 20_000_000, "stateBytes": 50_000}
         if self.has_devices and choose.random() < 0.15:
             spec["resources"] = {"gpu": choose.choice([0.3, 0.5, 1, 1, 2])}
         if self.has_devices and choose.random() < 0.1:
