@@ -8,12 +8,13 @@ import decision_checks
 import device_checks
 import gap_checks
 import job_checks
+import pipeline_checks
 import restore_checks
 import task_checks
 from history import History, Violations
 
 MODULES = [task_checks, decision_checks, budget_checks, job_checks, change_checks, restore_checks]
-MODULES += [gap_checks, device_checks]
+MODULES += [gap_checks, device_checks, pipeline_checks]
 CHECKS: dict[str, Callable[[History], Violations]] = {
     name.removeprefix("check_"): function
     for module in MODULES

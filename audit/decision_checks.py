@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from api import Json
-from history import FINAL_STATES, History, Key, Violations, get_key, get_number, parse_time
+from history import FINAL_STATES, History, Key, Violations, get_key, get_number, list_dependencies, parse_time
 
 
 def find_decision_faults(task: Json) -> Iterator[str]:
@@ -73,10 +73,7 @@ def check_dependencies(history: History) -> Violations:
         states |= {get_key(task): task["state"] for task in commit.get("tasks", [])}
         for task in commit.get("tasks", []):
             spec, reason = task["spec"], task["decision"]["reason"]
-            names = spec.get("dependsOn", []) + [
-                source["task"] for source in spec.get("inputs", []) if "task" in source
-            ]
-            dependencies = {name: states.get((task["tenant"], name)) for name in names}
+            dependencies = {name: states.get((task["tenant"], name)) for name in list_dependencies(spec)}
             if "epoch" in task and set(dependencies.values()) - {"TASK_STATE_SUCCEEDED"}:
                 yield f"{get_key(task)} started with the dependencies {dependencies}"
             has_failed = dependencies.get(reason.get("dependency")) in FINAL_STATES - {"TASK_STATE_SUCCEEDED"}

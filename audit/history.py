@@ -49,6 +49,10 @@ def get_number(message: Json, field: str) -> int:
     return int(message.get(field, 0))
 
 
+def list_dependencies(spec: Json) -> list[str]:
+    return [*spec.get("dependsOn", []), *(source["task"] for source in spec.get("inputs", []) if "task" in source)]
+
+
 def get_platform(cell: str) -> str:
     return cell.rsplit("-", 1)[0]
 

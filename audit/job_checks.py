@@ -72,9 +72,21 @@ def check_resume_points(history: History) -> Violations:
                 yield f"{get_key(event)}: epoch {event['epoch']} did not resume from {expected}"
 
 
+def list_grants(task: Json) -> list[tuple[str | None, str | None]]:
+    """Returns the epochs under which a revision lets the job run, each with its cell."""
+    dispatch = task.get("dispatch", {})
+    return [
+        (task.get("epoch"), task.get("cell")),
+        (dispatch.get("resetEpoch"), task.get("cell")),
+        (dispatch.get("handoffEpoch"), dispatch.get("partnerCell")),
+    ]
+
+
 def check_instances(history: History) -> Violations:
     """P3: an instance starts once, on the cell of its epoch. Its start and exit outlive a broken sensor stream."""
-    issued = {(key, task.get("epoch"), task.get("cell")) for key, tasks in history.revisions.items() for task in tasks}
+    issued = {
+        (key, *grant) for key, tasks in history.revisions.items() for task in tasks for grant in list_grants(task)
+    }
     reported: dict[tuple[Key, str, str], Json] = {}
     for event in (event for batch in history.events["job_events"] for event in batch["events"]):
         key, kind = get_key(event), event["kind"].removeprefix("JOB_EVENT_KIND_")

@@ -11,7 +11,7 @@ from pathlib import Path
 from api import Json
 from cluster import wait_until
 from job_checks import compute_digest
-from workload import JOB_DIRECTORY, TENANTS, Workload
+from workload import JOB_DIRECTORY, TENANTS, Workload, format_time
 
 WORKER_SCRIPT = (JOB_DIRECTORY / "workers.sh").read_text()
 ARRAY_SIZE = 3
@@ -40,7 +40,7 @@ class ProgramWorkload(Workload):
             modes += ["process", "process"]
         self.input_digests = {tenant: self.upload_input(tenant, "shared-input") for tenant in TENANTS}
         actions: list[Callable[[], None]] = [partial(self.run_workers, mode) for mode in modes]
-        actions += [self.run_pipeline, self.run_large_job, self.submit_dependent_fillers]
+        actions += [self.run_pipeline, self.run_large_job, self.submit_dependent_fillers, self.submit_wide_pipeline]
         return super().list_actions() + actions * 2
 
     def submit_task(self, tenant: str, request_id: str, spec: Json) -> None:
@@ -108,3 +108,16 @@ class ProgramWorkload(Workload):
                 tenant, "TaskService/CancelTask", {"requestId": self.random.choice(request_ids)}
             )
         time.sleep(1)
+
+    def submit_wide_pipeline(self) -> None:
+        """Submits three stages of fillers at once, with one deadline. The busy fleet can finish only some of these."""
+        tenant, group = self.random.choice(TENANTS), f"wide-{next(self.request_numbers)}"
+        fields = {"group": group, "deadline": format_time(self.random.uniform(10, 30)), "labels": {"job": "filler"}}
+        spec = {"powerWatts": 300, "duration": "2s", "synthetic": {}, **fields}
+        requests: list[Json] = []
+        stage: list[str] = []
+        for width in (self.random.randint(4, 12), self.random.randint(1, 6), 1):
+            dependencies, stage = stage, [f"{group}-{len(requests) + index}" for index in range(width)]
+            requests += [{"requestId": name, "spec": spec | {"dependsOn": dependencies}} for name in stage]
+        self.client.submit_batch(tenant, requests, is_unordered=False)
+        time.sleep(4)

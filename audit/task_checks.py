@@ -22,7 +22,7 @@ from history import (
 from restore_checks import find_lost_keys
 
 # The fields that a revision fixes. The others follow the clock or the repair of copies.
-COMMITTED_FIELDS = ("cell", "epoch", "decision", "startedAt", "finishedAt", "exitCode", "failure", "move")
+COMMITTED_FIELDS = ("cell", "epoch", "decision", "finishedAt", "exitCode", "failure", "move")
 EXPECTED_CODES = {
     "TaskService/SubmitTask": {"already_exists"},
     "TaskService/GetTask": {"not_found"},
@@ -71,6 +71,12 @@ def are_specs_equal(first: Json, second: Json) -> bool:
     return views[0] == views[1]
 
 
+def get_start(task: Json) -> str | None:
+    """Returns startedAt, which a dispatched task gets from the clock, without a revision, at its planned start."""
+    start: str | None = task.get("startedAt", task.get("dispatch", {}).get("start"))
+    return start
+
+
 def check_agreement(history: History) -> Violations:
     """P5: a revision has one content, whichever server returned it."""
     for key in history.observations:
@@ -80,6 +86,8 @@ def check_agreement(history: History) -> Violations:
         for task in history.list_seen_tasks(key):
             other = first_seen.setdefault(task["revision"], task)
             fields = [field for field in COMMITTED_FIELDS if task.get(field) != other.get(field)]
+            if get_start(task) != get_start(other):
+                fields.append("startedAt")
             specs = distinct_specs[task["revision"]]
             if "spec" in task and task["spec"] not in specs:  # A batch's result has no spec.
                 if not all(are_specs_equal(task["spec"], spec) for spec in specs):

@@ -17,6 +17,7 @@ from history import (
     History,
 )
 from job_checks import compute_digest
+from pipeline_checks import REJECTION_CODE
 
 Events = dict[str, Json]
 KEY = ["example", "chain-1"]
@@ -222,6 +223,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("durability", "final", DELETE),
     ("agreement", "approve.response.task.cell", "p1-c0"),
     ("agreement", "get.response.task.spec.exec.env.STEP_COUNT", "3"),
+    ("agreement", "get.response.task.startedAt", format_time(1)),
     ("agreement", "get.response.task.state", "TASK_STATE_FAILED"),
     ("real_time_order", "get.response.task.revision", "2"),
     ("listings", "listing.listed", []),
@@ -368,6 +370,48 @@ DEVICE_MUTATIONS: list[tuple[str, str, Any]] = [
 ]
 
 
+def build_pipeline_events() -> Events:
+    """Returns a variant whose task awaits its consumer, and is rejected with it at 2 s."""
+    events = build_events()
+    del events["finished"], events["fault"]
+    first = events["pending"]["commit"]["tasks"][0]
+    first["spec"]["group"], first["decision"]["reason"]["code"] = "group", "REASON_CODE_AWAITING_PIPELINE"
+    decision = {"decidedAt": format_time(2), "reason": {"code": REJECTION_CODE}, "suggestion": {"deadline": ""}}
+    rejected = first | {"revision": "2", "state": "TASK_STATE_REJECTED", "decision": decision}
+    consumer = rejected | {"requestId": "consumer", "spec": first["spec"] | {"dependsOn": [KEY[1]]}}
+    events["running"]["commit"]["tasks"] = json.loads(json.dumps([rejected, consumer]))
+    return events
+
+
+PIPELINE_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("pipeline_rejections", "running.commit.tasks.0.startedAt", format_time(1)),
+    ("pipeline_rejections", "running.commit.tasks.0.decision.suggestion", DELETE),
+    ("pipeline_rejections", "running.commit.tasks.1.state", "TASK_STATE_PENDING"),
+    ("pipeline_waits", "running.commit.tasks.0.decision.decidedAt", format_time(10)),
+]
+
+
+def build_overrun_events() -> Events:
+    """Returns a variant whose job runs on a lease until its deadline."""
+    events = build_events()
+    set_value(events, "running.commit.tasks.0.leased", True)
+    failure = {"state": "TASK_STATE_FAILED", "failure": "job did not exit", "finishedAt": format_time(50)}
+    events["finished"]["commit"]["tasks"][0] |= failure
+    return events
+
+
+OVERRUN_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("leases", "running.commit.tasks.0.spec.maxDuration", "9s"),
+    ("leases", "finished.commit.tasks.0.finishedAt", format_time(49)),
+]
+VARIANTS = [
+    (build_gap_events, GAP_MUTATIONS),
+    (build_device_events, DEVICE_MUTATIONS),
+    (build_pipeline_events, PIPELINE_MUTATIONS),
+    (build_overrun_events, OVERRUN_MUTATIONS),
+]
+
+
 class ChecksTest(unittest.TestCase):
     def test_valid_history_passes(self) -> None:
         history = History(list(build_events().values()))
@@ -381,7 +425,7 @@ class ChecksTest(unittest.TestCase):
                 self.assertTrue(list(CHECKS[name](History(list(events.values())))))
 
     def test_each_mutation_of_a_variant_is_found(self) -> None:
-        for build_variant, mutations in ((build_gap_events, GAP_MUTATIONS), (build_device_events, DEVICE_MUTATIONS)):
+        for build_variant, mutations in VARIANTS:
             for name, path, value in mutations:
                 with self.subTest(check=name, path=path):
                     events = build_variant()
@@ -488,4 +532,5 @@ class ChecksTest(unittest.TestCase):
                     self.assertEqual(bool(find_violations(check_name, events)), is_violation)
 
     def test_each_check_has_a_mutation(self) -> None:
-        self.assertEqual({name for name, _, _ in MUTATIONS + GAP_MUTATIONS + DEVICE_MUTATIONS}, set(CHECKS))
+        variant_mutations = [mutation for _, mutations in VARIANTS for mutation in mutations]
+        self.assertEqual({name for name, _, _ in MUTATIONS + variant_mutations}, set(CHECKS))

@@ -1,0 +1,79 @@
+"""The promises about pipelines on a busy fleet, and about leases."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from api import Json
+from budget_checks import CLOCK_TOLERANCE_SECONDS, get_duration
+from history import GRACE_SECONDS, History, Key, Violations, get_key, is_finished, list_dependencies, parse_time
+from job_checks import MINORITY_FAULT_NAMES
+
+AWAITING_SECONDS = 3
+BEGUN_WORK_SHARE = 0.15
+REJECTION_CODE = "REASON_CODE_PIPELINE_DOES_NOT_FIT"
+
+
+def list_connected_tasks(group: dict[str, Json], request_id: str) -> list[Json]:
+    """Returns the tasks of group, which is keyed by request ID, that dependencies connect with request_id."""
+    edges = [{name, other} for name, task in group.items() for other in list_dependencies(task["spec"])]
+    connected = {request_id}
+    while reached := {name for edge in edges if edge & connected for name in edge} - connected:
+        connected |= reached
+    return [group[name] for name in sorted(connected & group.keys())]
+
+
+def compute_work(tasks: list[Json]) -> float:
+    return float(sum(task["spec"]["powerWatts"] * get_duration(task["spec"]) for task in tasks))
+
+
+def check_pipeline_rejections(history: History) -> Violations:
+    """A pipeline is rejected whole, with a deadline that would fit, and only before 15% of its work has started."""
+    groups: dict[Key, dict[str, Json]] = defaultdict(dict)
+    for commit in history.commits[0]:
+        tasks = [task for task in commit.get("tasks", []) if "group" in task["spec"]]
+        for task in tasks:
+            groups[task["tenant"], task["spec"]["group"]][task["requestId"]] = task
+        for task in (task for task in tasks if task["decision"]["reason"]["code"] == REJECTION_CODE):
+            pipeline = list_connected_tasks(groups[task["tenant"], task["spec"]["group"]], task["requestId"])
+            started = [member for member in pipeline if "startedAt" in member]
+            if compute_work(started) > BEGUN_WORK_SHARE * compute_work(pipeline):
+                yield f"{get_key(task)} was rejected with its pipeline after {list(map(get_key, started))} had started"
+            if "deadline" not in task["decision"].get("suggestion", {}):
+                yield f"{get_key(task)} was rejected with its pipeline, and has no suggested deadline"
+            for member in (member for member in pipeline if "epoch" not in member and not is_finished(member)):
+                later = history.revisions[get_key(member)]
+                end = next((revision for revision in later if is_finished(revision) or "epoch" in revision), member)
+                if not is_finished(end):
+                    yield f"{get_key(member)} was not rejected with {get_key(task)}"
+
+
+def check_pipeline_waits(history: History) -> Violations:
+    """While the servers run, a task waits at most 3 s for the rest of its pipeline, plus 5 s of grace."""
+    for key, revisions in history.revisions.items():
+        for old, new in pairwise(task["decision"] for task in revisions):
+            if old["reason"]["code"] != "REASON_CODE_AWAITING_PIPELINE" or old == new:
+                continue
+            start, end = parse_time(old["decidedAt"]), parse_time(new["decidedAt"])
+            faults = [fault for fault in history.events["fault"] if fault["name"] in MINORITY_FAULT_NAMES]
+            has_fault = any(
+                fault["start"] < end and start < fault["time"] for fault in faults + history.events["outage"]
+            )
+            if end - start > AWAITING_SECONDS + GRACE_SECONDS and not has_fault:
+                yield f"{key} awaited its pipeline for {end - start:.1f} s"
+
+
+def check_leases(history: History) -> Violations:
+    """A job with a max_duration overruns without a lease. Only that limit or its deadline ends a job for its time."""
+    starts: dict[Key, float] = {}
+    for event in history.list_job_events("STARTED"):
+        starts.setdefault(get_key(event), event["time"])
+    for key, revisions in history.revisions.items():
+        for task in (task for task in revisions if key in starts and not task.get("requeueCount")):
+            spec = task["spec"]
+            if task.get("leased") and "maxDuration" in spec:
+                yield f"{key}: revision {task['revision']} is leased, although it has a max_duration"
+            if task["state"] == "TASK_STATE_FAILED" and "did not exit" in task.get("failure", ""):
+                max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
+                limit = min(parse_time(spec["deadline"]), starts[key] + max_seconds)
+                if parse_time(task["finishedAt"]) < limit - CLOCK_TOLERANCE_SECONDS:
+                    yield f"{key} was ended at {task['finishedAt']}, before its deadline and its max_duration"
