@@ -202,7 +202,11 @@ def get_duration(spec: Json) -> float:
     return float(spec["duration"].removesuffix("s"))
 
 
-def compute_held_power(task: Json, _: float) -> float:
+def compute_held_power(task: Json, time: float) -> float:
+    """A lease holds only the power that it was granted, and not the last second, in which its job is stopped."""
+    if task.get("leased"):
+        segments = (segment for segment in task.get("reservation", []) if parse_time(segment["end"]) > time + 1)
+        return float(max((segment.get("powerWatts", 0) for segment in segments), default=0))
     return float(task["spec"]["powerWatts"]) if any(segments for _, segments in list_reservations(task)) else 0
 
 
