@@ -11,6 +11,8 @@ The options were compared by reasoning; only the chosen ones were built.
 | Work after a change of power | It stays energy | Scaling it to keep the run time: the bill and every stored checkpoint would have to change. |
 | A path with a wildcard that also exists | It stands for itself | Always a pattern: a task of an earlier release may name a file `[x]`. |
 | Expanding a pattern | By components, with a bound on the entries read | `fs.Glob`: ten symlinks to `.` and a pattern of 20 components would occupy the agent for good. |
+| The input from a failed dependency | It leaves `Spec.inputs` when the task is unblocked | A flag on the input: staging, placement, retention and dispatch would each have to skip it. Mounting its committed outputs: a merge would take half a tile for a whole one. |
+| Failures while a task is blocked | They stay in the producers' markers | Recording each in the consumer's spec: 1,000 failures of 10,000 tiles would write that spec 1,000 times. |
 | The end of a backoff | At most half of the slack | The full delay: the task would be rejected for a deadline that an earlier attempt could meet. |
 
 With these in the simulation's workload, seed 30 reported a preemption for no other task. The planner was right: it had evicted a job for its devices, and

@@ -211,7 +211,7 @@ func describeRetries(spec *umbrav1.TaskSpec) string {
 	if len(spec.RetryExitCodes) > 0 {
 		description += fmt.Sprint(", after the exit codes ", spec.RetryExitCodes)
 	}
-	if spec.MaxMemoryBytes > 0 {
+	if spec.MaxMemoryBytes >= spec.MemoryBytes {
 		description += fmt.Sprintf(", with %s of memory and up to %s", units.FormatBytes(spec.MemoryBytes), units.FormatBytes(spec.MaxMemoryBytes))
 	}
 	return description
@@ -281,6 +281,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	addRecoveryRows(rows, task, now)
 	if group := task.Spec.GetGroup(); group != "" {
 		rows.addField("Group", group)
+		rows.addField("Runs without", strings.Join(task.FailedDependencies, ", "))
 		rows.addField("Needed by", formatTimeFrom(task.NeededBy, now))
 	}
 	if task.RequeueCount > 0 {

@@ -75,6 +75,9 @@ func removeMutualDependencies(requests []*taskfile.Task) {
 		spec := proto.CloneOf(request.Spec)
 		spec.DependsOn = slices.DeleteFunc(spec.DependsOn, func(requestID string) bool { return isPlanned[requestID] })
 		spec.Inputs = slices.DeleteFunc(spec.Inputs, func(input *umbrav1.Input) bool { return input.Task != "" && isPlanned[input.Task] })
+		if len(spec.DependsOn) == 0 && !slices.ContainsFunc(spec.Inputs, func(input *umbrav1.Input) bool { return input.Task != "" }) {
+			spec.MinSucceededFraction = nil
+		}
 		request.Spec = spec
 	}
 }

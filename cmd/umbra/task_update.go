@@ -117,7 +117,7 @@ func addChangeFlags(command *cobra.Command, canResize bool) (getChanges func() *
 		"max-duration": "new `duration` after which the job fails",
 	}
 	if canResize {
-		usages["power"], usages["memory"], usages["state"] = "new `power` that the job draws", "larger `size` of the job's memory", "larger `size` of the job's state directory"
+		usages["power"], usages["memory"], usages["state"] = "new `power` that the job draws", "new `size` of the job's memory", "new `size` of the job's state directory"
 	}
 	for _, field := range taskfile.Fields() {
 		if usage, isChangeable := usages[field.Name]; isChangeable {

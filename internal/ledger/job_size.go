@@ -19,6 +19,7 @@ func applyJobSize(spec *ledgerpb.Spec, size *ledgerpb.JobSize) {
 	if size != nil {
 		spec.Power, spec.MinPower, spec.Heat = size.Power, size.MinPower, size.Heat
 		spec.MemoryBytes, spec.StateBytes = size.MemoryBytes, size.StateBytes
+		spec.CoveredUnpackedBytes = min(spec.CoveredUnpackedBytes, GetCheckpointBytes(spec))
 	}
 }
 

@@ -52,7 +52,7 @@ func ListDependencies(spec *ledgerpb.Spec) iter.Seq[string] {
 				return
 			}
 		}
-		for _, input := range spec.Inputs {
+		for _, input := range ListSubmittedInputs(spec) {
 			if input.Task != "" && !yield(input.Task) {
 				return
 			}

@@ -46,6 +46,10 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 // normalizeSpec returns a copy of spec as this release would have converted its request.
 func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 	normalized := proto.CloneOf(spec)
+	if spec.GetPipeline().GetTolerance() != nil {
+		normalized.Inputs = ListSubmittedInputs(normalized)
+		SetFailedDependencies(normalized, nil)
+	}
 	for _, input := range normalized.GetInputs() {
 		input.UnpackedBytes = 0
 		// These describe the content that had the input's name, which may have been replaced since.

@@ -178,7 +178,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	switch {
 	case !ledger.IsRequeueable(finished):
 		return refuseAmendment(finished, "its state is %s, expected failed or rejected", formatStatus(finished))
-	case p.state.IsReconciling() || p.dependencies.HasMarker(finished.Id):
+	case p.state.IsReconciling() || p.dependencies.IsRejectingConsumers(finished.Id):
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, or is still rejecting the tasks that depend on %q", finished.RequestId)
 	}
 	predecessor := ledger.ReplaceSpec(finished, nil)
@@ -205,6 +205,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	}
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	transaction.RequeuedTask = predecessor
+	p.dependencies.RemoveMarker(transaction, task.Id)
 	if predecessor.Decision != finished.Decision {
 		transaction.RequeuedDecision = finished.Decision
 	}

@@ -56,7 +56,7 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		old := p.state.Task(object.Id)
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
-			p.dependencies.ReplaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+			p.dependencies.UnblockTask(task)
 			lifecycle.DecideTask(now, task, replication.RestoredCause)
 			_ = p.committer.CommitTasks(now, task)
 		}
@@ -141,6 +141,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	}
 	dependencyIDs := map[string]uint64{}
 	var blockerIDs []uint64
+	var failedIDs []string
 	var cancelledDependency *ledgerpb.Task
 	for requestID := range ledger.ListDependencies(finished.Spec) {
 		dependency := p.state.FindTask(finished.Tenant, requestID)
@@ -153,6 +154,10 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 			continue
 		}
 		isBlocker, isKnown := ledger.FindBlocker(requeue, dependency.Id)
+		if !isBlocker && ledger.IsFailedDependency(finished.Spec, requestID) {
+			dependencyIDs[requestID], failedIDs = dependency.Id, append(failedIDs, requestID)
+			continue
+		}
 		// The success may be that of a later task with the request ID. If it is this one's, its own notice or version reopens it.
 		if isKnown && !isBlocker && p.mayHaveExpired(now, dependency) &&
 			!slices.ContainsFunc(finished.Spec.Inputs, func(input *ledgerpb.Input) bool { return input.Task == requestID }) {
@@ -183,7 +188,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 			blockerIDs = append(blockerIDs, dependency.Id)
 		}
 	}
-	inputs := slices.Clone(finished.Spec.Inputs)
+	inputs := slices.Clone(ledger.ListSubmittedInputs(finished.Spec))
 	for index, input := range inputs {
 		switch producerID := dependencyIDs[input.Task]; {
 		case input.Task == "":
@@ -206,7 +211,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	ledger.SetAmendment(task, p.findLostExtension(task))
 	if task.Spec.Pipeline != nil {
 		slices.Sort(blockerIDs)
-		p.dependencies.ReplaceDependencies(task, inputs, slices.Compact(blockerIDs))
+		p.dependencies.ReplaceDependencies(task, inputs, slices.Compact(blockerIDs), failedIDs)
 	}
 	if cause, isRequired := p.findApprovalCause(task); isRequired && !repetition.hasRun {
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)

@@ -56,7 +56,7 @@ func resizeTask(task *ledgerpb.Task, changes *ledgerpb.JobSize) *ledgerpb.Result
 		return refuseAmendment(task, "only a program's power, memory and state can change")
 	}
 	memoryBytes, stateBytes := cmp.Or(changes.MemoryBytes, size.MemoryBytes), cmp.Or(changes.StateBytes, size.StateBytes)
-	if memoryBytes < size.MemoryBytes || stateBytes < size.StateBytes {
+	if task.Epoch > 0 && (memoryBytes < size.MemoryBytes || stateBytes < size.StateBytes) {
 		return refuseAmendment(task, "its checkpoint may need its memory_bytes=%d and state_bytes=%d, so neither can fall", size.MemoryBytes, size.StateBytes)
 	}
 	size.MemoryBytes, size.StateBytes = memoryBytes, stateBytes

@@ -606,9 +606,12 @@ type TaskSpec struct {
 	// After the job has run out of memory, its next attempt gets twice its memory_bytes, up to this.
 	MaxMemoryBytes int64 `protobuf:"varint,524,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
 	// Requires exec. Paths or patterns in the state directory whose files are kept if the task fails.
-	FailurePaths  []string `protobuf:"bytes,525,rep,name=failure_paths,json=failurePaths,proto3" json:"failure_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailurePaths []string `protobuf:"bytes,525,rep,name=failure_paths,json=failurePaths,proto3" json:"failure_paths,omitempty"`
+	// The task starts once all of its dependencies have ended, if at least this share of them has succeeded.
+	// With 0 it runs after any outcome. It gets no input from the others. Default: 1.
+	MinSucceededFraction *float64 `protobuf:"fixed64,526,opt,name=min_succeeded_fraction,json=minSucceededFraction,proto3,oneof" json:"min_succeeded_fraction,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TaskSpec) Reset() {
@@ -888,6 +891,13 @@ func (x *TaskSpec) GetFailurePaths() []string {
 		return x.FailurePaths
 	}
 	return nil
+}
+
+func (x *TaskSpec) GetMinSucceededFraction() float64 {
+	if x != nil && x.MinSucceededFraction != nil {
+		return *x.MinSucceededFraction
+	}
+	return 0
 }
 
 type isTaskSpec_Driver interface {
@@ -2124,6 +2134,8 @@ type Task struct {
 	Leased bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
 	// The devices of cell that the instance uses.
 	DeviceIndexes []uint32 `protobuf:"varint,520,rep,packed,name=device_indexes,json=deviceIndexes,proto3" json:"device_indexes,omitempty"`
+	// The dependencies without which the task runs, by its min_succeeded_fraction. The list is complete once it no longer waits for any.
+	FailedDependencies []string `protobuf:"bytes,521,rep,name=failed_dependencies,json=failedDependencies,proto3" json:"failed_dependencies,omitempty"`
 	// Set while the instance may start and continue out of contact.
 	Dispatch      *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2426,6 +2438,13 @@ func (x *Task) GetDeviceIndexes() []uint32 {
 	return nil
 }
 
+func (x *Task) GetFailedDependencies() []string {
+	if x != nil {
+		return x.FailedDependencies
+	}
+	return nil
+}
+
 func (x *Task) GetDispatch() *Dispatch {
 	if x != nil {
 		return x.Dispatch
@@ -2437,7 +2456,7 @@ var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\x0e\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd8\x0e\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -2478,7 +2497,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\rretry_backoff\x18\x8a\x04 \x01(\v2\x19.google.protobuf.DurationR\fretryBackoff\x12)\n" +
 	"\x10retry_exit_codes\x18\x8b\x04 \x03(\x05R\x0eretryExitCodes\x12)\n" +
 	"\x10max_memory_bytes\x18\x8c\x04 \x01(\x03R\x0emaxMemoryBytes\x12$\n" +
-	"\rfailure_paths\x18\x8d\x04 \x03(\tR\ffailurePaths\x1a9\n" +
+	"\rfailure_paths\x18\x8d\x04 \x03(\tR\ffailurePaths\x12:\n" +
+	"\x16min_succeeded_fraction\x18\x8e\x04 \x01(\x01H\x02R\x14minSucceededFraction\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
@@ -2489,7 +2509,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\b\n" +
 	"\x06driverB\r\n" +
-	"\v_heat_watts\"8\n" +
+	"\v_heat_wattsB\x19\n" +
+	"\x17_min_succeeded_fraction\"8\n" +
 	"\fArrayElement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"\xe5\x01\n" +
@@ -2599,7 +2620,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xee\x0e\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xa0\x0f\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2647,7 +2668,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
 	"\x06leased\x18] \x01(\bR\x06leased\x12&\n" +
-	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexes\x12/\n" +
+	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexes\x120\n" +
+	"\x13failed_dependencies\x18\x89\x04 \x03(\tR\x12failedDependencies\x12/\n" +
 	"\bdispatch\x18\xa4\x03 \x01(\v2\x12.umbra.v1.DispatchR\bdispatchB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +

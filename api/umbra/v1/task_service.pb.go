@@ -1175,7 +1175,7 @@ type TaskChanges struct {
 	MaxDuration *durationpb.Duration   `protobuf:"bytes,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
 	// Only the requeue of a program takes the rest. Its min_power_watts and heat_watts keep their ratio to the power.
 	PowerWatts float64 `protobuf:"fixed64,520,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
-	// Neither size can fall.
+	// Neither size can fall once the job has run.
 	MemoryBytes   int64 `protobuf:"varint,521,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	StateBytes    int64 `protobuf:"varint,522,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -63,6 +63,14 @@ func (m *TaskSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MinSucceededFraction != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.MinSucceededFraction))))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.FailurePaths) > 0 {
 		for iNdEx := len(m.FailurePaths) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FailurePaths[iNdEx])
@@ -1546,6 +1554,17 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailedDependencies) > 0 {
+		for iNdEx := len(m.FailedDependencies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FailedDependencies[iNdEx])
+			copy(dAtA[i:], m.FailedDependencies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedDependencies[iNdEx])))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.DeviceIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.DeviceIndexes {
@@ -2080,6 +2099,9 @@ func (m *TaskSpec) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinSucceededFraction != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2682,6 +2704,12 @@ func (m *Task) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.FailedDependencies) > 0 {
+		for _, s := range m.FailedDependencies {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4000,6 +4028,18 @@ func (m *TaskSpec) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailurePaths = append(m.FailurePaths, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 526:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSucceededFraction", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.MinSucceededFraction = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7964,6 +8004,38 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceIndexes", wireType)
 			}
+		case 521:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedDependencies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedDependencies = append(m.FailedDependencies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from dataclasses import replace
 from datetime import timedelta
 from pathlib import Path
 
@@ -36,11 +37,16 @@ class ExecutorTest(unittest.TestCase):
             retry_exit_codes=[75],
             retry_backoff=timedelta(seconds=1),
             failure_paths=["*.log"],
+            group="cramped",
         )
         self.client.submit("cramped", spec)
         self.assertEqual(self.client.wait("cramped").message["failedAttempts"], 1)
         paths = self.client.download_failure_files("cramped", self.directory)
         self.assertEqual([path.read_text() for path in paths], ["begun\n"])
+
+        report = replace(spec, command=["true"], depends_on=["cramped"], min_succeeded_fraction=0)
+        self.client.submit("report", report)
+        self.assertEqual(self.client.wait("report").message["failedDependencies"], ["cramped"])
 
         self.client.requeue("cramped", state_bytes=10**7)
 

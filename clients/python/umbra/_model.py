@@ -133,6 +133,8 @@ class TaskSpec:
     """The request IDs of tasks of the group that must succeed first."""
     input_tasks: Sequence[str] = ()
     """Like depends_on, and the job finds the outputs of each in /umbra/inputs/ID/."""
+    min_succeeded_fraction: float | None = None
+    """The share of its dependencies that must succeed. With 0 the task runs after any outcome."""
     requirements: Mapping[str, str] = field(default_factory=dict)
     """The labels that the job's cell must have, such as {"network": "true"}."""
     resources: Mapping[str, float] = field(default_factory=dict)
@@ -190,6 +192,7 @@ class TaskSpec:
             + [{"task": request_id} for request_id in list_strings("input_tasks", self.input_tasks)],
             "group": self.group,
             "dependsOn": list_strings("depends_on", self.depends_on),
+            "minSucceededFraction": self.min_succeeded_fraction,
             "image": self.image,
             "outputPaths": list_strings("output_paths", self.output_paths),
         }

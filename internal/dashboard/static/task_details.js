@@ -43,7 +43,7 @@ function describeRisk({ lossWithCell, lossWithPlatform }) {
 function describeRetries({ maxAttempts, retryBackoff, retryExitCodes, memoryBytes, maxMemoryBytes }) {
   return maxAttempts > 1 && [
     formatQuantity(maxAttempts, "attempt"), retryBackoff && `a backoff from ${formatSeconds(retryBackoff)}`, retryExitCodes && `after the exit codes ${retryExitCodes.join(" ")}`,
-    maxMemoryBytes && `${formatBytes(memoryBytes)} of memory and up to ${formatBytes(maxMemoryBytes)}`,
+    Number(maxMemoryBytes) >= Number(memoryBytes) && `${formatBytes(memoryBytes)} of memory and up to ${formatBytes(maxMemoryBytes)}`,
   ].filter(Boolean).join(", ");
 }
 
@@ -123,6 +123,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
       Command: formatCommand(spec.exec?.command),
       Labels: formatPairs(spec.labels),
+      "Runs without": task.failedDependencies?.join(", "),
       Retries: describeRetries(spec),
       "Kept on failure": spec.failurePaths?.join(", "),
       Requires: formatPairs(spec.requirements),

@@ -11,36 +11,52 @@ import (
 const maxExaminedEntries = 1_000_000
 
 // expandPattern returns the paths that match pattern, in the syntax of [path.Match]. As in a shell, a wildcard matches no
-// leading dot. A path that exists, or that nothing matches, stands for itself.
+// leading dot, '[!' negates, and '**/' matches any directories but symlinks. A path that exists, or that nothing matches, stands for itself.
 func expandPattern(state stateView, pattern string) ([]string, error) {
 	if _, err := state.Stat(pattern); err == nil || !strings.ContainsAny(pattern, "*?[") {
 		return []string{pattern}, nil
 	}
-	matches, examinedCount := []string{"."}, 0
-	for component := range strings.SplitSeq(pattern, "/") {
-		var children []string
-		for _, directory := range matches {
-			if info, err := state.Stat(directory); err != nil || !info.IsDir() {
-				continue
-			}
-			entries, err := fs.ReadDir(state, directory)
-			if err != nil {
-				return nil, err
-			}
-			if examinedCount += len(entries); examinedCount > maxExaminedEntries {
-				return nil, fmt.Errorf("%w: the pattern %q reads more than %d directory entries", errOutputLimit, pattern, maxExaminedEntries)
-			}
-			for _, entry := range entries {
-				// A malformed pattern matches nothing.
-				if isMatch, _ := path.Match(component, entry.Name()); isMatch && (entry.Name()[0] != '.' || component[0] == '.') {
-					children = append(children, path.Join(directory, entry.Name()))
-				}
-			}
-		}
-		matches = children
-	}
-	if len(matches) == 0 {
+	expansion := &patternExpansion{state: state}
+	err := expansion.addMatches(".", strings.Split(strings.ReplaceAll(pattern, "[!", "[^"), "/"))
+	if err == nil && len(expansion.matches) == 0 {
 		return []string{pattern}, nil
 	}
-	return matches, nil
+	return expansion.matches, err
+}
+
+type patternExpansion struct {
+	state         stateView
+	matches       []string
+	examinedCount int
+}
+
+// addMatches adds what components match below name.
+func (e *patternExpansion) addMatches(name string, components []string) error {
+	if len(components) == 0 {
+		e.matches = append(e.matches, name)
+		return nil
+	}
+	if info, err := e.state.Stat(name); err != nil || !info.IsDir() {
+		return nil
+	}
+	entries, err := fs.ReadDir(e.state, name)
+	if e.examinedCount += 1 + len(entries); e.examinedCount > maxExaminedEntries {
+		return fmt.Errorf("%w: a pattern reads more than %d directory entries", errOutputLimit, maxExaminedEntries)
+	}
+	component, isRecursive := components[0], components[0] == "**" && len(components) > 1
+	if isRecursive && err == nil {
+		err = e.addMatches(name, components[1:])
+	}
+	for _, entry := range entries {
+		switch isMatch, _ := path.Match(component, entry.Name()); { // A malformed pattern matches nothing.
+		case err != nil:
+			return err
+		case !isMatch || entry.Name()[0] == '.' && component[0] != '.':
+		case !isRecursive:
+			err = e.addMatches(path.Join(name, entry.Name()), components[1:])
+		case entry.IsDir():
+			err = e.addMatches(path.Join(name, entry.Name()), components)
+		}
+	}
+	return err
 }

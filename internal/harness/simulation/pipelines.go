@@ -47,6 +47,9 @@ func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*r
 	for _, dependency := range dependencies {
 		r.spec.Pipeline.DependsOn = append(r.spec.Pipeline.DependsOn, dependency.key.RequestId)
 	}
+	if len(dependencies) > 0 && r.spec.Duration%2 == 0 {
+		r.spec.Pipeline.Tolerance = &ledgerpb.FailureTolerance{MaxFailedCount: 1}
+	}
 	w.submitWithCalls(r)
 }
 
@@ -106,10 +109,7 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 	}
 	if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED {
 		c.counters["tasks rejected for a dependency"]++
-		hasFailed := func(record *ledgerpb.Task) bool {
-			return !isLive(record) && record.Status != ledgerpb.Status_STATUS_SUCCEEDED
-		}
-		if name := task.Decision.Dependency; !slices.Contains(pipeline.DependsOn, name) || !slices.ContainsFunc(l.revisions[l.taskIDs[name]], hasFailed) {
+		if name := task.Decision.Dependency; !slices.Contains(pipeline.DependsOn, name) || !l.hasEverFailed(name) {
 			c.Failf("P1: %s was rejected for %q, which is no failed dependency", task.RequestId, name)
 		}
 	}
@@ -121,8 +121,19 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 	}
 	for _, name := range pipeline.DependsOn {
 		c.counters["dependencies met"]++
-		if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED {
+		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && l.hasEverFailed(name) {
+			c.counters["failed dependencies tolerated"]++
+		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED {
 			c.Failf("%s started while its dependency %s has %v", task.RequestId, name, status)
 		}
 	}
+	if len(pipeline.Tolerance.GetFailedRequestIds()) > int(pipeline.Tolerance.GetMaxFailedCount()) {
+		c.Failf("%s started beyond its tolerance {%v}", task.RequestId, pipeline.Tolerance)
+	}
+}
+
+func (l *ledgerChecker) hasEverFailed(requestID string) bool {
+	return slices.ContainsFunc(l.revisions[l.taskIDs[requestID]], func(record *ledgerpb.Task) bool {
+		return !isLive(record) && record.Status != ledgerpb.Status_STATUS_SUCCEEDED
+	})
 }

@@ -14,12 +14,14 @@ import (
 var WaitingCause = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES}
 
 // ResolveDependencies gives task, a new record, a spec with the ids of its inputs and
-// of its unfinished dependencies, or rejects it if one has not succeeded. It returns a refusal, or nil.
+// of its unfinished dependencies, or rejects it if more have failed than it tolerates. It returns a refusal, or nil.
 // finished holds the final records of the dependencies that are not live, by request ID.
 func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map[string]*ledgerpb.Task) *ledgerpb.Result {
 	group, dependencies := task.Spec.Pipeline.Group, map[string]*ledgerpb.Task{}
 	var blockerIDs []uint64
-	var failedID string
+	var failedIDs []string
+	// A saved state has not seen the outputs of a dependency that has been requeued since.
+	hasState := len(task.Checkpoint.GetContent().GetStateTree()) > 0
 	for requestID := range ledger.ListDependencies(task.Spec) {
 		dependency := g.state.FindTask(task.Tenant, requestID)
 		if dependency == nil {
@@ -28,23 +30,27 @@ func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map
 		switch {
 		case dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Spec.Pipeline.GetGroup() != group:
 			return ledger.RefuseUnknownDependency(requestID, group)
+		case dependencies[requestID] != nil:
+		case hasState && ledger.IsFailedDependency(task.Spec, requestID), ledger.IsFinished(dependency) && dependency.Status != ledgerpb.Status_STATUS_SUCCEEDED:
+			failedIDs = append(failedIDs, requestID)
 		case !ledger.IsFinished(dependency):
 			blockerIDs = append(blockerIDs, dependency.Id)
-		case dependency.Status != ledgerpb.Status_STATUS_SUCCEEDED && failedID == "":
-			failedID = requestID
 		}
 		dependencies[requestID] = dependency
 	}
 	if len(dependencies) == 0 {
 		return nil
 	}
-	if failedID != "" {
+	if failedID := findExcessFailure(task, failedIDs); failedID != "" {
 		rejectForDependency(now, task, failedID)
 		return nil
 	}
-	inputs := slices.Clone(task.Spec.Inputs)
+	slices.Sort(failedIDs)
+	inputs := slices.Clone(ledger.ListSubmittedInputs(task.Spec))
 	for index, input := range inputs {
-		if producer := dependencies[input.Task]; producer != nil {
+		if _, hasFailed := slices.BinarySearch(failedIDs, input.Task); hasFailed {
+			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: dependencies[input.Task].Id, Path: input.Path}
+		} else if producer := dependencies[input.Task]; producer != nil {
 			if len(producer.Checkpoint.GetContent().GetResultTree()) > 0 && g.state.Object(producer.Id) == nil {
 				return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "spec.inputs names the task %q, whose outputs have expired", input.Task)
 			}
@@ -55,12 +61,13 @@ func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map
 		}
 	}
 	slices.Sort(blockerIDs)
-	g.ReplaceDependencies(task, inputs, slices.Compact(blockerIDs))
+	g.ReplaceDependencies(task, inputs, blockerIDs, failedIDs)
 	return nil
 }
 
-// ReplaceDependencies revises the spec of task, a new record. Without blockers, it fills in the sizes of inputs, a slice that it may modify.
-func (g *Graph) ReplaceDependencies(task *ledgerpb.Task, inputs []*ledgerpb.Input, blockerIDs []uint64) {
+// ReplaceDependencies revises the spec of task, a new record. Without blockers, it fills in the sizes of inputs, a slice that it may modify,
+// and omits those from the tasks with failedIDs.
+func (g *Graph) ReplaceDependencies(task *ledgerpb.Task, inputs []*ledgerpb.Input, blockerIDs []uint64, failedIDs []string) {
 	for index, input := range inputs {
 		if input.Task != "" && len(blockerIDs) == 0 {
 			sizeBytes := g.state.Object(input.TaskId).GetContent().GetResultBytes()
@@ -69,14 +76,28 @@ func (g *Graph) ReplaceDependencies(task *ledgerpb.Task, inputs []*ledgerpb.Inpu
 	}
 	spec := ledger.ReviseSpec(task)
 	spec.Inputs = inputs
-	spec.Pipeline = &ledgerpb.Pipeline{Group: spec.Pipeline.Group, DependsOn: spec.Pipeline.DependsOn, BlockerIds: blockerIDs}
+	spec.Pipeline = &ledgerpb.Pipeline{Group: spec.Pipeline.Group, DependsOn: spec.Pipeline.DependsOn, BlockerIds: blockerIDs, Tolerance: spec.Pipeline.Tolerance}
+	ledger.SetFailedDependencies(spec, failedIDs)
+}
+
+// UnblockTask ends the wait of task, a new record that is blocked.
+func (g *Graph) UnblockTask(task *ledgerpb.Task) {
+	g.ReplaceDependencies(task, slices.Clone(task.Spec.Inputs), nil, g.listFailedDependencies(task))
+}
+
+// findExcessFailure returns the first of failedIDs, which are distinct, that the task does not tolerate, or "".
+func findExcessFailure(task *ledgerpb.Task, failedIDs []string) string {
+	if maxCount := int(task.Spec.Pipeline.Tolerance.GetMaxFailedCount()); len(failedIDs) > maxCount {
+		return failedIDs[maxCount]
+	}
+	return ""
 }
 
 func rejectForDependency(now int64, task *ledgerpb.Task, requestID string) {
 	lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED}).Dependency = requestID
 }
 
-// HoldBlockedTask defers or rejects task, a new record that is blocked. If all of its producers have succeeded, it unblocks it and returns false.
+// HoldBlockedTask defers or rejects task, a new record that is blocked. If all of its producers have ended, and enough have succeeded, it unblocks it and returns false.
 func (g *Graph) HoldBlockedTask(now int64, task *ledgerpb.Task) bool {
 	if failedID := g.FindFailedProducer(task); failedID != "" {
 		rejectForDependency(now, task, failedID)
@@ -87,7 +108,7 @@ func (g *Graph) HoldBlockedTask(now int64, task *ledgerpb.Task) bool {
 		estimateWindow(task, finish)
 		return true
 	}
-	g.ReplaceDependencies(task, slices.Clone(task.Spec.Inputs), nil)
+	g.UnblockTask(task)
 	task.NeededBy = g.GetNeededBy(task)
 	return false
 }

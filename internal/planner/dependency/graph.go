@@ -2,7 +2,7 @@
 //
 // A consumer's spec lists its producers once, and no record changes when one of them succeeds, so the
 // cost is linear in the edges. A producer that leaves the live state has succeeded, unless the same
-// transaction wrote a failure marker for it. The marker is a setting, which lasts until its last consumer is rejected.
+// transaction wrote a failure marker for it. The marker is a setting, which lasts until it has no blocked consumer.
 // See journal/pipelines.md.
 package dependency
 
@@ -224,21 +224,51 @@ func AddMarker(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
 	transaction.Settings = append(transaction.Settings, marker)
 }
 
-// HasMarker reports whether the task with the given id has ended without success, and its consumers are still being rejected.
+// HasMarker reports whether the task with the given id has ended without success, and a consumer may still need to know that.
 func (g *Graph) HasMarker(id uint64) bool { return g.state.Setting(makeMarkerKey(id)) != nil }
 
-// FindFailedProducer returns the request ID of a producer of the blocked task that did not succeed, or "".
+// RemoveMarker makes transaction, which requeues the task with the given id, delete its failure marker if it has one.
+// The consumers that have tolerated its failure then wait for it again.
+func (g *Graph) RemoveMarker(transaction *ledgerpb.Transaction, id uint64) {
+	if g.HasMarker(id) {
+		transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: makeMarkerKey(id), Revision: transaction.Sequence})
+	}
+}
+
+// IsRejectingConsumers reports whether the task with the given id has ended without success, and that may yet reject a consumer.
+func (g *Graph) IsRejectingConsumers(id uint64) bool {
+	if !g.HasMarker(id) {
+		return false
+	}
+	for consumerID := range g.ListConsumers(id) {
+		if g.FindFailedProducer(g.state.Task(consumerID)) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// FindFailedProducer returns the request ID of a dependency of the blocked task whose failure it does not tolerate, or "".
 func (g *Graph) FindFailedProducer(task *ledgerpb.Task) string {
-	g.committer.AddCost(int64(len(task.Spec.Pipeline.BlockerIds)))
-	for _, id := range task.Spec.Pipeline.BlockerIds {
+	return findExcessFailure(task, g.listFailedDependencies(task))
+}
+
+// listFailedDependencies returns the request IDs of the blocked task's dependencies that did not succeed, up to the first that it does not tolerate.
+func (g *Graph) listFailedDependencies(task *ledgerpb.Task) []string {
+	pipeline := task.Spec.Pipeline
+	failedIDs := slices.Clone(pipeline.Tolerance.GetFailedRequestIds())
+	g.committer.AddCost(int64(len(pipeline.BlockerIds)))
+	for _, id := range pipeline.BlockerIds {
 		if g.state.HasTask(id) {
 			continue
 		}
 		if marker := g.state.Setting(makeMarkerKey(id)); marker != nil {
-			return string(marker.Value)
+			if failedIDs = append(failedIDs, string(marker.Value)); findExcessFailure(task, failedIDs) != "" {
+				break
+			}
 		}
 	}
-	return ""
+	return failedIDs
 }
 
 // GetNeededBy returns the value for Task.NeededBy that the task's consumers imply.

@@ -29,6 +29,9 @@ func (c *Checker) convertPipeline(spec *umbrav1.TaskSpec, converted *ledgerpb.Sp
 		converted.Array = &umbrav1.ArrayElement{Index: element.Index, Size: element.Size}
 	}
 	byteCount := measureDependencies(spec)
+	if byteCount == 0 && spec.MinSucceededFraction != nil {
+		c.Fail("spec.min_succeeded_fraction", "requires a dependency")
+	}
 	if spec.Group == "" {
 		if byteCount > 0 {
 			c.Fail("spec.group", "is required for a task that depends on others")
@@ -43,7 +46,34 @@ func (c *Checker) convertPipeline(spec *umbrav1.TaskSpec, converted *ledgerpb.Sp
 	for _, requestID := range spec.DependsOn {
 		c.CheckIdentifier("spec.depends_on", requestID)
 	}
-	converted.Pipeline = &ledgerpb.Pipeline{Group: spec.Group, DependsOn: spec.DependsOn}
+	converted.Pipeline = &ledgerpb.Pipeline{Group: spec.Group, DependsOn: spec.DependsOn, Tolerance: c.convertTolerance(spec)}
+}
+
+const millionths = 1_000_000
+
+// convertTolerance returns nil if every dependency must succeed.
+func (c *Checker) convertTolerance(spec *umbrav1.TaskSpec) *ledgerpb.FailureTolerance {
+	if spec.MinSucceededFraction == nil || *spec.MinSucceededFraction == 1 {
+		return nil
+	}
+	share := c.scaleQuantity("spec.min_succeeded_fraction", *spec.MinSucceededFraction, 1, millionths)
+	requestIDs := slices.Clone(spec.DependsOn)
+	for _, input := range spec.Inputs {
+		if input.Task != "" {
+			requestIDs = append(requestIDs, input.Task)
+		}
+	}
+	slices.Sort(requestIDs)
+	// One millionth more undoes the rounding of a share such as 2/3.
+	maxFailedCount := int64(len(slices.Compact(requestIDs))) * (millionths - share + 1) / millionths
+	return &ledgerpb.FailureTolerance{MinSucceededMillionths: share, MaxFailedCount: uint32(maxFailedCount)}
+}
+
+func toAPISucceededFraction(spec *ledgerpb.Spec) *float64 {
+	if tolerance := spec.Pipeline.GetTolerance(); tolerance != nil {
+		return new(float64(tolerance.MinSucceededMillionths) / millionths)
+	}
+	return nil
 }
 
 // measureDependencies returns the bytes that references to other tasks add to the encoding of spec.

@@ -233,7 +233,8 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 	if spec.MaxDuration != spec.Duration || (spec.Exec != nil || spec.SyntheticUsage.GetDuration() != 0) && !spec.MayOverrun {
 		converted.MaxDuration = toDuration(spec.MaxDuration)
 	}
-	for _, input := range spec.Inputs {
+	converted.MinSucceededFraction = toAPISucceededFraction(spec)
+	for _, input := range ledger.ListSubmittedInputs(spec) {
 		if input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE {
 			converted.Image = input.Artifact
 			continue

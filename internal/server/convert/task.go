@@ -78,6 +78,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		DeviceIndexes:           ledger.ListDeviceIndexes(ledger.GetDeviceMask(task, task.Cell)),
 		PeakMemoryBytes:         task.Usage.GetPeakMemoryBytes(),
 		Verdict:                 convertVerdict(task.Verdict),
+		FailedDependencies:      task.Spec.GetPipeline().GetTolerance().GetFailedRequestIds(),
 	}
 	if reason := converted.Decision.GetReason(); reason.GetCode() == umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET && task.Spec != nil {
 		reason.Message += "; it needs " + describeRequirements(task.Spec) + ", and 'umbra platform list' shows what the cells have"

@@ -106,6 +106,8 @@ func Fields() []Field {
 			func(t *Task, values []string) error { t.Spec.Group = values[0]; return nil }},
 		{"depends-on", nil, List, "`ID` of a task or an array of the group that must succeed first",
 			func(t *Task, values []string) error { t.Spec.DependsOn = values; return nil }},
+		{"min-succeeded", []string{"min-succeeded-fraction"}, Scalar, "`share` of its dependencies that must succeed, such as 90%; with 0 it runs after any outcome (default: 100%)",
+			newSetter(units.ParseFraction, func(t *Task, fraction float64) { t.Spec.MinSucceededFraction = &fraction })},
 		{"input-task", []string{"input-tasks"}, List, "task or array of the group whose outputs to mount once it has succeeded, as `ID` or ID=PATH", setTaskInputs},
 		{"array", nil, Scalar, "`number` of tasks to submit as ID-0, ID-1 and so on; each gets its index as UMBRA_ARRAY_INDEX", setArraySize},
 		{"image", nil, Scalar, "uploaded OCI image archive to run the job in, as `ARTIFACT` (default: the cell's system directories)",

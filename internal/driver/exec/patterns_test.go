@@ -1,0 +1,29 @@
+package exec
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestPatternsMatchAsInAShell(t *testing.T) {
+	root := require.Value(os.OpenRoot(t.TempDir()))
+	defer root.Close()
+	for _, name := range strings.Fields("a.txt b.txt .c.txt [x] x one/d.txt one/two/e.txt .hidden/f.txt") {
+		require.NoError(t, root.MkdirAll(path.Dir(name), 0o700))
+		require.NoError(t, root.WriteFile(name, nil, 0o600))
+	}
+	require.NoError(t, root.Symlink("..", "one/two/loop"))
+	for pattern, expected := range map[string]string{
+		"*.txt": "a.txt b.txt", "[!a].txt": "b.txt", ".*.txt": ".c.txt", "*/*.txt": "one/d.txt", "one/**": "one/d.txt one/two",
+		"**/*.txt": "a.txt b.txt one/d.txt one/two/e.txt", "[x]": "[x]", "*.png": "*.png", "[": "[",
+	} {
+		if matches := require.Value(expandPattern(stateView{root}, pattern)); !slices.Equal(matches, strings.Fields(expected)) {
+			t.Errorf("%s matches %v, expected %s", pattern, matches, expected)
+		}
+	}
+}
