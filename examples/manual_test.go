@@ -1,29 +1,37 @@
 package examples_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/harness/storagetest"
 )
+
+const scriptTimeout = 8 * time.Minute
 
 var (
 	codeBlockPattern = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```$")
-	fileNamePattern  = regexp.MustCompile(`^# (\w+\.py)\n`)
+	fileNamePattern  = regexp.MustCompile(`^# (\w+\.\w+)\n`)
 )
 
-// loadPage writes the page's named Python blocks to directory. It returns its shell
+// loadPage writes the page's named Python and YAML blocks to directory. It returns its shell
 // blocks, except for those that set up a cluster, and the lines that its text blocks expect them to print.
 func loadPage(t *testing.T, path, directory string) (script string, expectedLines []string) {
 	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(require.Value(os.ReadFile(path))), -1) {
 		switch language, code := block[1], block[2]; {
-		case language == "python":
+		case language == "python", language == "yaml":
 			require.NoError(t, os.WriteFile(filepath.Join(directory, fileNamePattern.FindStringSubmatch(code)[1]), []byte(code), 0o644))
 		case language == "sh" && !strings.Contains(code, "umbra dev") && !strings.Contains(code, "pip install"):
 			script += code
@@ -62,20 +70,39 @@ func TestTutorialsAndExamplesRunTwiceInARow(t *testing.T) {
 			if len(expectedLines) == 0 {
 				t.Fatal("the page shows no output")
 			}
+			workingDirectory := directory
+			if page == "examples/README.md" {
+				workingDirectory = root
+			}
 			for range 2 {
-				command := exec.CommandContext(t.Context(), "sh", "-ec", script)
-				command.Dir = directory
-				if page == "examples/README.md" {
-					command.Dir = root
-				}
-				command.Env = append(os.Environ(), "UMBRA_CONFIG="+cluster.ConfigPath, "UMBRA_TOKEN=", "UMBRA_TENANT=", "TMPDIR="+directory, "GOFLAGS=-buildvcs=false",
-					"PYTHONPATH="+filepath.Join(root, "clients/python"), "PYTHONDONTWRITEBYTECODE=1", "PATH="+filepath.Dir(clustertest.BuildBinary(t))+":"+os.Getenv("PATH"))
-				output, err := command.CombinedOutput()
-				if err != nil {
-					t.Fatalf("%v:\n%s", err, output)
-				}
-				requireLines(t, string(output), expectedLines)
+				requireLines(t, runScript(t, cluster.Cluster, script, workingDirectory, directory), expectedLines)
 			}
 		})
 	}
+}
+
+// runScript returns the output of a page's script. A failure also ends its background processes.
+func runScript(t *testing.T, cluster *clustertest.Cluster, script, workingDirectory, temporaryDirectory string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "sh", "-ec", script)
+	command.Dir, command.SysProcAttr = workingDirectory, &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.Env = append(os.Environ(), "UMBRA_CONFIG="+cluster.ConfigPath, "UMBRA_TOKEN=", "UMBRA_TENANT=", "TMPDIR="+temporaryDirectory, "GOFLAGS=-buildvcs=false",
+		"PYTHONPATH="+require.Value(filepath.Abs("../clients/python")), "PYTHONDONTWRITEBYTECODE=1", "PATH="+filepath.Dir(clustertest.BuildBinary(t))+":"+os.Getenv("PATH"))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		_ = command.Cancel()
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	return string(output)
+}
+
+func TestImagingTutorial(t *testing.T) {
+	sandboxtest.SkipIfUnavailable(t, sandbox.Probe(false, nil))
+	storagetest.StartObjectStore(t, "results")
+	cluster, directory := clustertest.StartWithAgentFlags(t, devcluster.NewShape(2, 2), "--stand-in-gpus=1", "--device-power=300W"), t.TempDir()
+	script, expectedLines := loadPage(t, "../docs/tutorial-imaging.md", directory)
+
+	requireLines(t, runScript(t, cluster, script, directory, directory), expectedLines)
 }

@@ -993,7 +993,9 @@ type Pipeline struct {
 	Group     string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	DependsOn []string               `protobuf:"bytes,2,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// While the task is blocked, the ids of the dependencies that were unfinished at its submission, in ascending order.
-	BlockerIds    []uint64 `protobuf:"varint,3,rep,packed,name=blocker_ids,json=blockerIds,proto3" json:"blocker_ids,omitempty"`
+	BlockerIds []uint64 `protobuf:"varint,3,rep,packed,name=blocker_ids,json=blockerIds,proto3" json:"blocker_ids,omitempty"`
+	// Nil if every dependency must succeed.
+	Tolerance     *FailureTolerance `protobuf:"bytes,520,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,138 @@ func (x *Pipeline) GetBlockerIds() []uint64 {
 	return nil
 }
 
+func (x *Pipeline) GetTolerance() *FailureTolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
+// FailureTolerance lets a task run although some of its dependencies have not succeeded.
+type FailureTolerance struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	MinSucceededMillionths int64                  `protobuf:"varint,1,opt,name=min_succeeded_millionths,json=minSucceededMillionths,proto3" json:"min_succeeded_millionths,omitempty"`
+	// What that share leaves of the task's distinct dependencies.
+	MaxFailedCount uint32 `protobuf:"varint,2,opt,name=max_failed_count,json=maxFailedCount,proto3" json:"max_failed_count,omitempty"`
+	// The planner sets the rest. In ascending order. While the task is blocked, it lacks the blockers that have failed.
+	FailedRequestIds []string `protobuf:"bytes,3,rep,name=failed_request_ids,json=failedRequestIds,proto3" json:"failed_request_ids,omitempty"`
+	// The inputs from those tasks, which Spec.inputs lacks once the task is not blocked. In order of index.
+	OmittedInputs []*OmittedInput `protobuf:"bytes,4,rep,name=omitted_inputs,json=omittedInputs,proto3" json:"omitted_inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureTolerance) Reset() {
+	*x = FailureTolerance{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureTolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureTolerance) ProtoMessage() {}
+
+func (x *FailureTolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureTolerance.ProtoReflect.Descriptor instead.
+func (*FailureTolerance) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailureTolerance) GetMinSucceededMillionths() int64 {
+	if x != nil {
+		return x.MinSucceededMillionths
+	}
+	return 0
+}
+
+func (x *FailureTolerance) GetMaxFailedCount() uint32 {
+	if x != nil {
+		return x.MaxFailedCount
+	}
+	return 0
+}
+
+func (x *FailureTolerance) GetFailedRequestIds() []string {
+	if x != nil {
+		return x.FailedRequestIds
+	}
+	return nil
+}
+
+func (x *FailureTolerance) GetOmittedInputs() []*OmittedInput {
+	if x != nil {
+		return x.OmittedInputs
+	}
+	return nil
+}
+
+type OmittedInput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the submitted inputs.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Input         *Input `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedInput) Reset() {
+	*x = OmittedInput{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedInput) ProtoMessage() {}
+
+func (x *OmittedInput) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedInput.ProtoReflect.Descriptor instead.
+func (*OmittedInput) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OmittedInput) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *OmittedInput) GetInput() *Input {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
 // Amendment has the fields of a spec that a tenant may change.
 type Amendment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1064,7 +1198,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1210,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1223,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Amendment) GetDeadline() int64 {
@@ -1142,7 +1276,7 @@ type SpecUpdate struct {
 
 func (x *SpecUpdate) Reset() {
 	*x = SpecUpdate{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1288,7 @@ func (x *SpecUpdate) String() string {
 func (*SpecUpdate) ProtoMessage() {}
 
 func (x *SpecUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1301,7 @@ func (x *SpecUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpecUpdate.ProtoReflect.Descriptor instead.
 func (*SpecUpdate) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpecUpdate) GetTaskIndex() uint32 {
@@ -1220,7 +1354,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1366,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1379,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancellation) GetTenant() string {
@@ -1323,7 +1457,7 @@ type Ciphertext struct {
 
 func (x *Ciphertext) Reset() {
 	*x = Ciphertext{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1469,7 @@ func (x *Ciphertext) String() string {
 func (*Ciphertext) ProtoMessage() {}
 
 func (x *Ciphertext) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1482,7 @@ func (x *Ciphertext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
 func (*Ciphertext) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ciphertext) GetKeyIndex() uint32 {
@@ -1386,7 +1520,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1532,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1545,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Input) GetArtifact() string {
@@ -1485,7 +1619,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1631,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1644,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetCpuTime() int64 {
@@ -1554,7 +1688,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1700,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1713,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ownership) GetClaimedAt() int64 {
@@ -1608,7 +1742,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1754,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1767,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1751,7 +1885,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1897,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1910,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2199,7 +2333,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2345,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2358,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -2318,7 +2452,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2464,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2477,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -2382,7 +2516,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2528,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2541,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -2449,7 +2583,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2595,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2608,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -2531,7 +2665,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2677,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2690,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -2634,7 +2768,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2780,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2793,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -2807,7 +2941,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2953,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2966,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -2876,7 +3010,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3022,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3035,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2982,7 +3116,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3128,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3141,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -3126,7 +3260,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3272,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3285,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -3292,7 +3426,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3438,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3451,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Object) GetId() uint64 {
@@ -3488,7 +3622,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3634,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3647,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -3571,7 +3705,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3717,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3730,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replica) GetCell() string {
@@ -3723,7 +3857,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3869,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3882,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Cell) GetName() string {
@@ -3890,7 +4024,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +4036,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4049,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -3950,7 +4084,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4096,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4109,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -4003,7 +4137,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4149,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4162,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -4079,7 +4213,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4225,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4238,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Agent) GetAddress() string {
@@ -4257,7 +4391,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4269,7 +4403,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +4416,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -4464,7 +4598,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4610,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4623,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -4523,7 +4657,7 @@ type PublisherCeiling struct {
 
 func (x *PublisherCeiling) Reset() {
 	*x = PublisherCeiling{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4669,7 @@ func (x *PublisherCeiling) String() string {
 func (*PublisherCeiling) ProtoMessage() {}
 
 func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4682,7 @@ func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherCeiling.ProtoReflect.Descriptor instead.
 func (*PublisherCeiling) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PublisherCeiling) GetPublisherIncarnation() uint64 {
@@ -4619,7 +4753,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4765,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4778,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4703,7 +4837,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4849,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4862,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -4851,7 +4985,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4997,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +5010,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -4921,7 +5055,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +5067,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +5080,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Setting) GetKey() string {
@@ -4984,7 +5118,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5130,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5143,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -5120,13 +5254,22 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04heat\x18\x03 \x01(\x03R\x04heat\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12\x1f\n" +
 	"\vstate_bytes\x18\x05 \x01(\x03R\n" +
-	"stateBytes\"`\n" +
+	"stateBytes\"\x9f\x01\n" +
 	"\bPipeline\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\n" +
 	"depends_on\x18\x02 \x03(\tR\tdependsOn\x12\x1f\n" +
 	"\vblocker_ids\x18\x03 \x03(\x04R\n" +
-	"blockerIds\"\xc7\x01\n" +
+	"blockerIds\x12=\n" +
+	"\ttolerance\x18\x88\x04 \x01(\v2\x1e.umbra.ledger.FailureToleranceR\ttolerance\"\xe7\x01\n" +
+	"\x10FailureTolerance\x128\n" +
+	"\x18min_succeeded_millionths\x18\x01 \x01(\x03R\x16minSucceededMillionths\x12(\n" +
+	"\x10max_failed_count\x18\x02 \x01(\rR\x0emaxFailedCount\x12,\n" +
+	"\x12failed_request_ids\x18\x03 \x03(\tR\x10failedRequestIds\x12A\n" +
+	"\x0eomitted_inputs\x18\x04 \x03(\v2\x1a.umbra.ledger.OmittedInputR\romittedInputs\"O\n" +
+	"\fOmittedInput\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12)\n" +
+	"\x05input\x18\x02 \x01(\v2\x13.umbra.ledger.InputR\x05input\"\xc7\x01\n" +
 	"\tAmendment\x12\x1a\n" +
 	"\bdeadline\x18\x01 \x01(\x03R\bdeadline\x12.\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12!\n" +
@@ -5594,7 +5737,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(PipelineState)(0),        // 0: umbra.ledger.PipelineState
 	(InputForm)(0),            // 1: umbra.ledger.InputForm
@@ -5606,158 +5749,163 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*RetryPolicy)(nil),       // 7: umbra.ledger.RetryPolicy
 	(*JobSize)(nil),           // 8: umbra.ledger.JobSize
 	(*Pipeline)(nil),          // 9: umbra.ledger.Pipeline
-	(*Amendment)(nil),         // 10: umbra.ledger.Amendment
-	(*SpecUpdate)(nil),        // 11: umbra.ledger.SpecUpdate
-	(*Cancellation)(nil),      // 12: umbra.ledger.Cancellation
-	(*Ciphertext)(nil),        // 13: umbra.ledger.Ciphertext
-	(*Input)(nil),             // 14: umbra.ledger.Input
-	(*Usage)(nil),             // 15: umbra.ledger.Usage
-	(*Ownership)(nil),         // 16: umbra.ledger.Ownership
-	(*Verdict)(nil),           // 17: umbra.ledger.Verdict
-	(*Task)(nil),              // 18: umbra.ledger.Task
-	(*Recovery)(nil),          // 19: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 20: umbra.ledger.EngineFault
-	(*Image)(nil),             // 21: umbra.ledger.Image
-	(*Engine)(nil),            // 22: umbra.ledger.Engine
-	(*Restart)(nil),           // 23: umbra.ledger.Restart
-	(*Decision)(nil),          // 24: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 25: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 26: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 27: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 28: umbra.ledger.Move
-	(*Object)(nil),            // 29: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 30: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 31: umbra.ledger.Replica
-	(*Cell)(nil),              // 32: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 33: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 34: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 35: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 36: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 37: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 38: umbra.ledger.FormerPublisher
-	(*PublisherCeiling)(nil),  // 39: umbra.ledger.PublisherCeiling
-	(*LimitStep)(nil),         // 40: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 41: umbra.ledger.Policy
-	(*Expiry)(nil),            // 42: umbra.ledger.Expiry
-	(*Setting)(nil),           // 43: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 44: umbra.ledger.AuditRecord
-	nil,                       // 45: umbra.ledger.Spec.LabelsEntry
-	(*Quota)(nil),             // 46: umbra.ledger.Quota
-	(v1.Priority)(0),          // 47: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 48: umbra.v1.ExecJob
-	(*SyntheticUsage)(nil),    // 49: umbra.ledger.SyntheticUsage
-	(v1.CheckpointMode)(0),    // 50: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 51: umbra.v1.ArrayElement
-	(*Label)(nil),             // 52: umbra.ledger.Label
-	(*DeviceRequest)(nil),     // 53: umbra.ledger.DeviceRequest
-	(*Segment)(nil),           // 54: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 55: umbra.ledger.FencedInstance
-	(*Dispatch)(nil),          // 56: umbra.ledger.Dispatch
-	(*Prediction)(nil),        // 57: umbra.ledger.Prediction
-	(Phase)(0),                // 58: umbra.ledger.Phase
-	(*Eviction)(nil),          // 59: umbra.ledger.Eviction
-	(Rank)(0),                 // 60: umbra.ledger.Rank
-	(*Lease)(nil),             // 61: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 62: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 63: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 64: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 65: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 66: umbra.v1.Output
-	(*Devices)(nil),           // 67: umbra.ledger.Devices
+	(*FailureTolerance)(nil),  // 10: umbra.ledger.FailureTolerance
+	(*OmittedInput)(nil),      // 11: umbra.ledger.OmittedInput
+	(*Amendment)(nil),         // 12: umbra.ledger.Amendment
+	(*SpecUpdate)(nil),        // 13: umbra.ledger.SpecUpdate
+	(*Cancellation)(nil),      // 14: umbra.ledger.Cancellation
+	(*Ciphertext)(nil),        // 15: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 16: umbra.ledger.Input
+	(*Usage)(nil),             // 17: umbra.ledger.Usage
+	(*Ownership)(nil),         // 18: umbra.ledger.Ownership
+	(*Verdict)(nil),           // 19: umbra.ledger.Verdict
+	(*Task)(nil),              // 20: umbra.ledger.Task
+	(*Recovery)(nil),          // 21: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 22: umbra.ledger.EngineFault
+	(*Image)(nil),             // 23: umbra.ledger.Image
+	(*Engine)(nil),            // 24: umbra.ledger.Engine
+	(*Restart)(nil),           // 25: umbra.ledger.Restart
+	(*Decision)(nil),          // 26: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 27: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 28: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 29: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 30: umbra.ledger.Move
+	(*Object)(nil),            // 31: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 32: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 33: umbra.ledger.Replica
+	(*Cell)(nil),              // 34: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 35: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 36: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 37: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 38: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 39: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 40: umbra.ledger.FormerPublisher
+	(*PublisherCeiling)(nil),  // 41: umbra.ledger.PublisherCeiling
+	(*LimitStep)(nil),         // 42: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 43: umbra.ledger.Policy
+	(*Expiry)(nil),            // 44: umbra.ledger.Expiry
+	(*Setting)(nil),           // 45: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 46: umbra.ledger.AuditRecord
+	nil,                       // 47: umbra.ledger.Spec.LabelsEntry
+	(*Quota)(nil),             // 48: umbra.ledger.Quota
+	(v1.Priority)(0),          // 49: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 50: umbra.v1.ExecJob
+	(*SyntheticUsage)(nil),    // 51: umbra.ledger.SyntheticUsage
+	(v1.CheckpointMode)(0),    // 52: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 53: umbra.v1.ArrayElement
+	(*Label)(nil),             // 54: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 55: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 56: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 57: umbra.ledger.FencedInstance
+	(*Dispatch)(nil),          // 58: umbra.ledger.Dispatch
+	(*Prediction)(nil),        // 59: umbra.ledger.Prediction
+	(Phase)(0),                // 60: umbra.ledger.Phase
+	(*Eviction)(nil),          // 61: umbra.ledger.Eviction
+	(Rank)(0),                 // 62: umbra.ledger.Rank
+	(*Lease)(nil),             // 63: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 64: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 65: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 66: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 67: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 68: umbra.v1.Output
+	(*Devices)(nil),           // 69: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	18, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	32, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	29, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	46, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	43, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	41, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	44, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	18, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
-	24, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
-	11, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	47, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	45, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	14, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	48, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	49, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
-	50, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	13, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	20, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	34, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	31, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	48, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	45, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	43, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	46, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	20, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	26, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
+	13, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
+	49, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	47, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	16, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	50, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	51, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
+	52, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	15, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	9,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	51, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
-	10, // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	52, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
-	53, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	53, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	12, // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	54, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	55, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
 	7,  // 22: umbra.ledger.Spec.retry:type_name -> umbra.ledger.RetryPolicy
-	47, // 23: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
-	8,  // 24: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
-	10, // 25: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
-	10, // 26: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
-	1,  // 27: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	6,  // 28: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	2,  // 29: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	24, // 30: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	54, // 31: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	27, // 32: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	28, // 33: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	23, // 34: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	20, // 35: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	19, // 36: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	55, // 37: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	56, // 38: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
-	15, // 39: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	57, // 40: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
-	17, // 41: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	0,  // 42: umbra.ledger.Task.pipeline_state:type_name -> umbra.ledger.PipelineState
-	16, // 43: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
-	24, // 44: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	58, // 45: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	59, // 46: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	60, // 47: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	61, // 48: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
-	27, // 49: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	26, // 50: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	62, // 51: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	63, // 52: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	64, // 53: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	25, // 54: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	17, // 55: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	65, // 56: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	21, // 57: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	26, // 58: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	66, // 59: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	54, // 60: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	63, // 61: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	26, // 62: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	31, // 63: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	30, // 64: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	52, // 65: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
-	26, // 66: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	26, // 67: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	26, // 68: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	36, // 69: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	4,  // 70: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	37, // 71: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	40, // 72: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	3,  // 73: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	33, // 74: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	34, // 75: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	35, // 76: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	36, // 77: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	22, // 78: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	52, // 79: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	67, // 80: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	38, // 81: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	39, // 82: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	40, // 83: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	40, // 84: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	39, // 85: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	46, // 86: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	10, // 23: umbra.ledger.Pipeline.tolerance:type_name -> umbra.ledger.FailureTolerance
+	11, // 24: umbra.ledger.FailureTolerance.omitted_inputs:type_name -> umbra.ledger.OmittedInput
+	16, // 25: umbra.ledger.OmittedInput.input:type_name -> umbra.ledger.Input
+	49, // 26: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	8,  // 27: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
+	12, // 28: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
+	12, // 29: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
+	1,  // 30: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	6,  // 31: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	2,  // 32: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	26, // 33: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	56, // 34: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	29, // 35: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 36: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	25, // 37: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	22, // 38: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	21, // 39: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	57, // 40: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	58, // 41: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	17, // 42: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	59, // 43: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
+	19, // 44: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	0,  // 45: umbra.ledger.Task.pipeline_state:type_name -> umbra.ledger.PipelineState
+	18, // 46: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
+	26, // 47: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
+	60, // 48: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	61, // 49: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	62, // 50: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	63, // 51: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	29, // 52: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	28, // 53: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	64, // 54: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	65, // 55: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	66, // 56: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	27, // 57: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	19, // 58: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
+	67, // 59: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	23, // 60: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	28, // 61: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	68, // 62: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	56, // 63: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	65, // 64: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	28, // 65: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	33, // 66: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	32, // 67: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	54, // 68: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
+	28, // 69: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	28, // 70: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	28, // 71: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	38, // 72: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	4,  // 73: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	39, // 74: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	42, // 75: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	3,  // 76: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	35, // 77: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	36, // 78: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	37, // 79: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	38, // 80: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	24, // 81: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	54, // 82: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	69, // 83: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	40, // 84: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	41, // 85: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	42, // 86: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	42, // 87: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	41, // 88: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	48, // 89: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -5771,15 +5919,15 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	file_ledger_ledgerpb_lifecycle_proto_init()
 	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_usage_proto_init()
-	file_ledger_ledgerpb_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
