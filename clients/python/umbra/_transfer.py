@@ -42,6 +42,7 @@ READ_OUTPUTS_CODEC = create_protobuf_codec(
         3: ("ranges", OUTPUT_RANGE),
         4: ("includeSha256", bool),
         5: ("checkpointState", bool),
+        520: ("failureFiles", bool),
     },
     OUTPUT_RANGE | {3: ("data", bytes), 4: ("sha256", str)},
 )
