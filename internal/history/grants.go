@@ -26,12 +26,12 @@ func (r *TaskRecord) IsHandoff(next *TaskRecord) bool {
 
 // IsHandoffWithoutState reports whether revision passes the job of previous to its partner before it has begun or after it has succeeded.
 func (t *Task) IsHandoffWithoutState(previous, revision *Revision) bool {
-	hasEvent := func(kind string) bool {
-		return slices.ContainsFunc(t.Events, func(event *JobEvent) bool {
-			return event.Kind == kind && event.Epoch == previous.Epoch && event.ExitCode == 0
-		})
-	}
-	return previous.IsHandoff(&revision.TaskRecord) && (!hasEvent(JobStarted) || hasEvent(JobExited))
+	return previous.IsHandoff(&revision.TaskRecord) && (!t.hasEvent(JobStarted, previous.Epoch) || t.hasEvent(JobExited, previous.Epoch))
+}
+
+// hasEvent reports whether the instance of epoch has an event of the given kind. An exit counts only if it is a success.
+func (t *Task) hasEvent(kind string, epoch uint64) bool {
+	return slices.ContainsFunc(t.Events, func(event *JobEvent) bool { return event.Kind == kind && event.Epoch == epoch && event.ExitCode == 0 })
 }
 
 // checkGrantedEpoch checks that a new epoch is either the adoption of a grant, or exceeds every grant (P3).
@@ -51,8 +51,10 @@ func (t *taskChecker) checkPartnerStart(start *JobEvent) {
 		return
 	}
 	for _, event := range t.Events {
-		if event.Kind == JobStopped && event.Cell == grantor.Cell && event.Epoch == grantor.Epoch && event.Time > start.Time+clockTolerance {
-			t.report(RuleUnissuedInstance, start.Time, "%s started epoch %d %v before %s stopped epoch %d", start.Cell, start.Epoch, event.Time-start.Time, event.Cell, event.Epoch)
+		isOfInstance := event.Kind != JobCopyVerified && event.Kind != JobCopyReleased
+		if isOfInstance && event.Cell == grantor.Cell && event.Epoch == grantor.Epoch && event.Time > start.Time+clockTolerance {
+			t.report(RuleUnissuedInstance, start.Time, "%s started epoch %d %v before an event of epoch %d on %s", start.Cell, start.Epoch, event.Time-start.Time, event.Epoch, event.Cell)
+			return
 		}
 	}
 }

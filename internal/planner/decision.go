@@ -12,6 +12,9 @@ import (
 func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEntry, isAsRequested bool) lifecycle.Cause {
 	spec, budget := task.Spec, p.getBudget(now, task, cell)
 	start := max(now, spec.EarliestStart)
+	if start >= spec.Deadline && !isAsRequested {
+		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE}
+	}
 	var footprint timeline.Load
 	if !isAsRequested {
 		footprint = p.computeFootprint(task, cell)

@@ -15,6 +15,8 @@ type sessionLink struct {
 	// status is as of the last request, which arrived at receivedAt.
 	status     liveness.LinkStatus
 	receivedAt int64
+	// silentUntil is when the last silence ended that made the cells unreachable, or 0.
+	silentUntil int64
 	// unsentSample is the last round trip, until a response has carried it.
 	unsentSample int64
 }
@@ -23,8 +25,13 @@ type sessionLink struct {
 func (l *sessionLink) observeRequest(now int64, request *agentpb.SessionRequest) (isAcknowledgement bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isAcknowledgement = l.status.AwaitsSchedule && !request.AwaitsSchedules
-	l.status, l.receivedAt = liveness.LinkStatus{AwaitsSchedule: request.AwaitsSchedules, LiveNeighbors: request.LiveNeighbors}, now
+	if l.receivedAt != 0 && now-l.receivedAt >= liveness.UnreachableTimeout+l.status.Allowance {
+		l.silentUntil = now
+	}
+	// A gap may deliver the last requests of a stream that its agent has long left. They show nothing of what the cell has done since.
+	awaitsSchedule := request.AwaitsSchedules || request.EchoedTime != 0 && request.EchoedTime < l.silentUntil
+	isAcknowledgement = l.status.AwaitsSchedule && !awaitsSchedule
+	l.status, l.receivedAt = liveness.LinkStatus{AwaitsSchedule: awaitsSchedule, LiveNeighbors: request.LiveNeighbors}, now
 	if request.EchoedTime != 0 {
 		l.status.Lag = max(0, now-request.EchoedTime)
 		l.unsentSample = min(max(1, l.status.Lag-int64(request.EchoDelay)), roundtrip.MaxAllowance)

@@ -82,3 +82,16 @@ func TestChangesBeforeTheFirstResponseReplaceHeldRecords(t *testing.T) {
 		t.Errorf("restored tasks = %v, expected only a new revision: %v", update.Tasks, expected)
 	}
 }
+
+func TestRequestsFromBeforeAGapAcknowledgeNoSchedule(t *testing.T) {
+	var link sessionLink
+	for _, step := range []struct {
+		now, echoedTime int64
+		awaitsSchedule  bool
+	}{{1_000, 990, false}, {25_000, 1_490, true}, {25_001, 1_990, true}, {25_600, 25_500, false}} {
+		link.observeRequest(step.now, &agentpb.SessionRequest{EchoedTime: step.echoedTime})
+		if actual := link.getStatus(step.now).AwaitsSchedule; actual != step.awaitsSchedule {
+			t.Errorf("AwaitsSchedule at %d = %v, expected %v", step.now, actual, step.awaitsSchedule)
+		}
+	}
+}

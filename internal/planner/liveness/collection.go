@@ -104,9 +104,11 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 		return false
 	case ledger.HasDiskFault(record):
 		return fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
-	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell):
+	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED:
 		return false
-	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.GetLastHeartbeat(cell.Name) >= fenced.StoppedAt+exitReportDelay:
+	case m.isResponsive(now, cell):
+		return m.cellLinks[cell.Name].awaitsSchedule // Its reports follow its schedule.
+	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
 		return false // The cell has stopped the job, and would have reported an earlier exit.
 	}
 	mayBeReset := fenced.HasExited && now < max(fenced.StoppedAt, m.GetLastHeartbeat(cell.Name), m.leaderSince)+ResetTimeout

@@ -128,3 +128,14 @@ func (m *Monitor) hasFailedAlone(now int64, cell *ledger.Cell, platformLink grou
 	}
 	return now-overdueSince >= timeout
 }
+
+// UnreachableTimeout is the silence, in milliseconds, after which a cell on an ideal link is unreachable.
+const UnreachableTimeout = unreachableTimeout
+
+// getLastAcknowledgement returns the time of the cell's last heartbeat with a schedule, by which it had sent its reports.
+func (m *Monitor) getLastAcknowledgement(name string) int64 {
+	if link := m.cellLinks[name]; link.awaitsSchedule {
+		return link.acknowledgedAt
+	}
+	return m.GetLastHeartbeat(name)
+}

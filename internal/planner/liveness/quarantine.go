@@ -241,14 +241,14 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 
 // abandonBlockedJob requeues a task that cannot commit on its quarantined cell, once it has waited for as long
 // as its unsaved work would take to repeat, or sooner if the restart could not otherwise meet its deadline.
-// A result is given up only for an instance that can start at once.
+// A result is given up only for an instance that can start at once, and never on the delayed report of a silent cell.
 func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
 	wait := int64(maxQuarantineWait)
 	if start, end := m.computeRecoveryWindow(task); now <= end {
 		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / task.Spec.Power
 		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
 	}
-	if now-quarantine.StartedAt >= wait && (!ledger.HasJobExited(task) || m.canRestartElsewhere(now, task, task.Cell)) {
+	if now-quarantine.StartedAt >= wait && lifecycle.IsConnected(m.state, task.Cell) && (!ledger.HasJobExited(task) || m.canRestartElsewhere(now, task, task.Cell)) {
 		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
 	}
 }

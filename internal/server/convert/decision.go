@@ -36,7 +36,7 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_REBALANCED:             "capacity changed, and the task has a new plan",
 	umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:       "an operator has paused admission",
 	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:        "the ledger was restored, and the job resumes from the last checkpoint that it records",
-	umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE:       "the job may still be running, and resumes elsewhere once its cell is declared lost or waiting would cost its deadline",
+	umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE:       "the job may still be running, and resumes elsewhere once its cell is declared lost or, without a link plan, waiting would cost its deadline",
 
 	umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES: "a task that it depends on has not finished",
 	umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:        "a task that it depends on did not succeed",
