@@ -13,7 +13,7 @@ func newScenarioGenerateCommand() *cobra.Command {
 		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
 		newMissionCommand(),
 		newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
-		newContactsCommand(), newOverloadCommand(), newPipelinesCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
+		newContactsCommand(), newOverloadCommand(), newPipelinesCommand(), newSensorsCommand(), newCutCommand(), newLongJobsCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand())
 }
 
 func newGeneratorCommand(name, summary, exampleFlags string) *cobra.Command {

@@ -17,3 +17,16 @@ func newPipelinesCommand() *cobra.Command {
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GeneratePipelines(options) })
 	return command
 }
+
+func newSensorsCommand() *cobra.Command {
+	command := newGeneratorCommand("sensors", "Pipelines over data that originates on some platforms, with busy links", "--seed 7 --output sensors.jsonl.gz")
+	options, flags := scenario.NewSensorOptions(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
+	flags.Float64Var(&options.OfferedLoad, "load", options.OfferedLoad, "requested energy divided by the power budget")
+	flags.IntVar(&options.SensorCount, "sensors", options.SensorCount, "number of platforms that produce scenes")
+	flags.Float64Var(&options.LinkLoad, "link-load", options.LinkLoad, "rate of a platform's scenes divided by that of its backplane")
+	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateSensors(options) })
+	return command
+}
