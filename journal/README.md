@@ -31,6 +31,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Moving a job, or letting it wait | [unsaved-work](unsaved-work.md) | `planner` | Current |
 | Dependencies, arrays and changes to a task | [pipelines](pipelines.md) | `planner/dependency` | Current |
 | Admitting and shedding whole pipelines | [pipeline-admission](pipeline-admission.md) | `planner/pipelines` | Current |
+| Placing work and copies by the load of the links | [data-placement](data-placement.md) | `planner/replication` | Current |
 | What a job gets beyond its duration | [overruns](overruns.md) | `planner` | Current |
 | The generators and the goodput bound | [workloads-and-bound](workloads-and-bound.md) | `scenario` | Current |
 | Goodput on other kinds of workload | [weak-workloads](weak-workloads.md) | `planner` | Its figures precede [fluid-plan](fluid-plan.md) |

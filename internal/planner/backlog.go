@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -239,7 +240,7 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	if w.isRetryOptional {
 		retry = -estimates.RoundDown(-retry, delay/rankPrecisionDivisor)
 	}
-	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil(), pipelines.ComputeUrgentTime(task)} {
+	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil(), pipelines.ComputeUrgentTime(task), replication.ComputeFetchTime(task)} {
 		if changeTime > now {
 			retry = min(retry, changeTime)
 		}

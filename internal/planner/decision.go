@@ -50,6 +50,9 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if p.findDrainEnd(cell.Cell, start) != start {
 		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}
 	}
+	if cause, isBlocked := p.replicas.CheckLinks(now, task, cell.Cell); isBlocked {
+		return cause
+	}
 	if p.fleet.isHeldFromTask(now, task, cell) {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0)
 	}

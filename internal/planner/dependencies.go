@@ -53,3 +53,11 @@ func (p *Planner) ExpediteTask(now int64, old *ledgerpb.Task, neededBy int64) {
 	}
 	_ = p.committer.CommitTasks(now, append(displaced, task)...)
 }
+
+// FindConsumerID returns the id of the oldest blocked task that depends on the task with the given id, or 0.
+func (p *Planner) FindConsumerID(id uint64) uint64 {
+	for consumerID := range p.dependencies.ListConsumers(id) {
+		return consumerID
+	}
+	return 0
+}

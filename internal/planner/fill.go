@@ -246,6 +246,9 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.fleet.isHeldFromTask(now, old, cell) {
 		return false
 	}
+	if _, isBlocked := p.replicas.CheckLinks(now, old, cell.Cell); isBlocked {
+		return false
+	}
 	demand := p.newCellDemand(now, old, cell)
 	demand.Start, demand.LatestStart = max(demand.Start, start), start
 	if ledger.HasAdvanceReservation(old) {

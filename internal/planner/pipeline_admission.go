@@ -34,6 +34,11 @@ func (p *Planner) ComputeWeightedShare(tenant string, work int64) int64 {
 	return timeline.MulDiv(work, p.getTenant(tenant).weight, max(1, p.tenants.totalWeight))
 }
 
+// EstimateStageOverhead returns how much longer than its job the task is expected to take, from its decision to that of its consumers.
+func (p *Planner) EstimateStageOverhead(task *ledgerpb.Task) int64 {
+	return lifecycle.GetPaddingTime(task) + p.margins.GetExtraPadding(task.Spec) + p.margins.ComputeFinishMargin(task)
+}
+
 // IsContended reports whether more than a few tasks wait for capacity.
 func (p *Planner) IsContended() bool {
 	count := p.fleet.all.queues.count

@@ -93,6 +93,9 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	if p.fleet.isHeldFromTask(s.now, s.task, cell) {
 		return false
 	}
+	if _, isBlocked := p.replicas.CheckLinks(s.now, s.task, cell.Cell); isBlocked {
+		return false
+	}
 	demand := s.demand
 	p.adaptDemand(s.now, s.task, &demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)

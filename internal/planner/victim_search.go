@@ -43,7 +43,8 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 			// Only an eviction frees a slot.
 			return false
 		}
-		if _, isBlocked := p.checkHost(task, cell); isBlocked || !p.fleet.mayPostponeOn(now, task, cell) {
+		_, lacksLinks := p.replicas.CheckLinks(now, task, cell.Cell)
+		if _, isBlocked := p.checkHost(task, cell); isBlocked || lacksLinks || !p.fleet.mayPostponeOn(now, task, cell) {
 			return false
 		}
 		p.committer.AddCost(2)

@@ -127,9 +127,20 @@ func (o *storedObject) listInputHolders(platform string) []checkpoint.Peer {
 		case o.isGround(holder):
 			return 1
 		}
+		isNeighbor := func(other checkpoint.Peer) bool {
+			return other.Name != holder.Name && o.cells[other.Name].GetPlatform() == o.cells[holder.Name].GetPlatform()
+		}
+		// A lone copy is usually the producer's, whose link also carries its next results.
+		if !slices.ContainsFunc(holders, isNeighbor) {
+			return 3
+		}
 		return 2
 	}
-	slices.SortStableFunc(holders, func(a, b checkpoint.Peer) int { return computeDistance(a) - computeDistance(b) })
+	distances := map[string]int{}
+	for _, holder := range holders {
+		distances[holder.Name] = computeDistance(holder)
+	}
+	slices.SortStableFunc(holders, func(a, b checkpoint.Peer) int { return distances[a.Name] - distances[b.Name] })
 	o.sortByLiveness(holders)
 	return holders
 }

@@ -2,6 +2,7 @@ package evaluator
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -102,10 +103,16 @@ func (c *cell) findInputSource(object *ledgerpb.Object) *cell {
 			return holder
 		}
 	}
+	var holders []*cell
 	for offset := range object.Replicas {
 		if holder := c.run.cellsByName[object.Replicas[(c.index+offset)%len(object.Replicas)].Cell]; hasContent(holder) {
+			holders = append(holders, holder)
+		}
+	}
+	for index, holder := range holders {
+		if slices.ContainsFunc(holders[index+1:], func(other *cell) bool { return other.platformIndex == holder.platformIndex }) {
 			return holder
 		}
 	}
-	return nil
+	return append(holders, nil)[0]
 }

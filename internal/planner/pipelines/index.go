@@ -30,6 +30,8 @@ type Fleet interface {
 	EstimateSupply(now, duration int64) int64
 	// ComputeWeightedShare returns the part of work that the tenant's weight entitles it to.
 	ComputeWeightedShare(tenant string, work int64) int64
+	// EstimateStageOverhead returns how much longer than its job the task is expected to take, from its decision to that of its consumers.
+	EstimateStageOverhead(task *ledgerpb.Task) int64
 	// IsContended reports whether more than a few tasks wait for capacity.
 	IsContended() bool
 	// IdentifyQueue returns the queue of task, which is pending and not blocked.

@@ -83,7 +83,7 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 	if pipeline.isTruncated {
 		return pipeline
 	}
-	pipeline.measure(m.graph)
+	pipeline.measure(m.graph, m.fleet)
 	for _, task := range pipeline.tasks {
 		pipeline.initialWork = max(pipeline.initialWork, pipeline.work, m.stages[task.Id].initialWork)
 	}
@@ -101,7 +101,7 @@ func (o *outline) isRejectable() bool {
 }
 
 // measure sorts the tasks by id, so that producers precede their consumers, and derives the other fields from them.
-func (o *outline) measure(graph Graph) {
+func (o *outline) measure(graph Graph, fleet Fleet) {
 	slices.SortFunc(o.tasks, func(a, b *ledgerpb.Task) int { return cmp.Compare(a.Id, b.Id) })
 	o.earliestEnd = timeline.Forever
 	for _, task := range o.tasks {
@@ -124,7 +124,7 @@ func (o *outline) measure(graph Graph) {
 		for _, id := range task.Spec.Pipeline.BlockerIds {
 			start = max(start, finishTimes[id])
 		}
-		finish := start + estimateRemainingTime(task) + lifecycle.GetPaddingTime(task) + stageOverhead
+		finish := start + estimateRemainingTime(task) + fleet.EstimateStageOverhead(task)
 		finishTimes[task.Id], end = finish, max(end, finish)
 		o.readyAt, o.slack = min(o.readyAt, start), min(o.slack, task.Spec.Deadline-finish)
 	}

@@ -22,8 +22,6 @@ const (
 
 // The latest start of a pipeline.
 const (
-	// stageOverhead is how much longer than its job a stage is expected to take.
-	stageOverhead = 500
 	// It keeps marginSlackPercent of its slack for its later stages, but at most marginPathPercent of its critical path.
 	marginSlackPercent = 60
 	marginPathPercent  = 70

@@ -104,6 +104,7 @@ func (m *Manager) DesignateReplica(object *ledgerpb.Object, cell *ledgerpb.Cell)
 // beside the second, so a chain crosses three backplanes, and the first
 // holder's only once. A job that is pinned to the first holder's platform
 // keeps a copy there instead, as a target for its evacuation. So does one with a partner there.
+// That copy crosses the first holder's backplane again, so a pinned job gets it only while that is idle.
 func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerpb.Task, holders []string) *ledger.Cell {
 	var best *ledger.Cell
 	bestCost := 0
@@ -112,7 +113,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	firstIndex := m.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
-		cost := m.computePlatformCost(now, platform, task, holders) + m.computeGroundCost(now, platform, holders)
+		cost := m.computePlatformCost(now, platform, task, holders) + m.computeGroundCost(now, platform, holders) + m.computeLoadCost(now, platform, task, holders, offset)
 		if best != nil && cost >= bestCost {
 			continue
 		}
@@ -160,7 +161,9 @@ func (m *Manager) chooseFirstPlatform(hash uint64, holders []string) uint64 {
 
 // Costs of a holder, in ascending order of severity.
 const (
-	costSuboptimalPlatform = 1 << iota
+	// costLinkLoad counts up to 2*maxLoadSteps+1 times.
+	costLinkLoad           = 1
+	costSuboptimalPlatform = 64 << iota
 	costEvacuatingPlatform
 	costGroundLink
 	// costPenalized counts for each millisecond of penalty that is left. When every cell has
@@ -187,10 +190,10 @@ func (m *Manager) computePlatformCost(now int64, platform *Platform, task *ledge
 	switch {
 	case len(holders) == 1 && task.GetRecovery().GetPartnerInterval() > 0:
 		isPreferred = (platform.Name != first) == task.Recovery.IsPartnerRemote
-	case len(holders) == 1 && len(pinned) == 1:
+	case len(holders) == 1 && len(pinned) == 1 && findRoute(now, m.FindPlatformOf(holders[0]), nil).utilization < idleLoad:
 		isPreferred = platform.Name == pinned[0]
 	case len(holders) == 1:
-		isPreferred = platform.Name != first && (len(pinned) == 0 || slices.Contains(pinned, platform.Name))
+		isPreferred = platform.Name != first && (len(pinned) <= 1 || slices.Contains(pinned, platform.Name))
 	case first == last && platform.Name == first:
 		return cost + costNoDiversity
 	default:
@@ -210,8 +213,14 @@ func HasJobsToEvacuate(cell *ledger.Cell) bool {
 // hashPlacement returns the number that selects an object's holders. Large objects
 // are spread over the fleet. The small ones of a cell all get the same holders, so
 // that their transfers find an open connection. A job that needs recovery points is not small for its backplane,
-// and its evacuation needs a partner with the capacity to run it. task may be nil.
+// and its evacuation needs a partner with the capacity to run it. The other
+// producers of one consumer all get the same holders, on which that then runs. task may be nil.
 func (m *Manager) hashPlacement(object *ledgerpb.Object, task *ledgerpb.Task, holders []string) uint64 {
+	if task.GetRecovery().GetLocalInterval() == 0 && task.GetSpec().GetPipeline() != nil {
+		if consumerID := m.planner.FindConsumerID(task.Id); consumerID != 0 {
+			return HashID(consumerID)
+		}
+	}
 	if task.GetRecovery().GetLocalInterval() > 0 || object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 || m.EstimateTransferTime(holders[0], object.ReservedBytes) > maxSmallObjectLinkTime {
 		return HashID(object.Id)
 	}

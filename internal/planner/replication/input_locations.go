@@ -13,8 +13,11 @@ const (
 	inputLocationPeriod = 600_000
 	maxInputLocations   = 64
 	maxPreferredCells   = 4
+	maxNeighborCells    = 8
 	// A smaller input costs too little to influence a placement.
 	minLocatedBytes = 1 << 20
+	// A task with more than maxLocatedInputCount inputs is planned as if it fetched all such ones.
+	maxLocatedInputCount = 16
 	// A cell is expected to unpack unpackedBytesPerMillisecond. An entry counts as at least 4 KiB, so that is 10,000 files a second.
 	unpackedBytesPerMillisecond = 40_000
 	// copiedBytesPerMillisecond applies to an input of which the cell is a replica.
@@ -84,26 +87,82 @@ func getStagedBytes(input *ledgerpb.Input) int64 {
 
 // inputCost is what a cell must do before it has a task's inputs.
 type inputCost struct {
-	fetchedBytes, copiedBytes, unpackedBytes int64
+	// fetches has one element for each source.
+	fetches                    []fetch
+	copiedBytes, unpackedBytes int64
 	// readyAt is when the cell has those that it has cached, or is staging for another task.
 	readyAt int64
 }
 
-func (m *Manager) measureInputs(task *ledgerpb.Task, cellName string) (cost inputCost) {
-	for _, input := range task.Spec.Inputs {
-		isLocated := getStagedBytes(input) >= minLocatedBytes
-		var locations []inputLocation
-		if isLocated && input.Artifact != "" {
-			locations = m.inputLocations.findLocations(task.Tenant, input)
+// fetch is the bytes that a cell receives from the cells of one platform. source is nil if the shard does not know it.
+type fetch struct {
+	source    *Platform
+	byteCount int64
+}
+
+func (c *inputCost) addFetch(source *Platform, byteCount int64) {
+	if index := slices.IndexFunc(c.fetches, func(other fetch) bool { return other.source == source }); index >= 0 {
+		c.fetches[index].byteCount += byteCount
+	} else if byteCount > 0 {
+		c.fetches = append(c.fetches, fetch{source, byteCount})
+	}
+}
+
+// findInputObject returns the object that stores an input, or nil if another shard has it.
+func (m *Manager) findInputObject(tenant string, input *ledgerpb.Input) *ledgerpb.Object {
+	if input.Artifact != "" {
+		return m.state.FindArtifact(tenant, input.Artifact)
+	}
+	return m.state.Object(input.TaskId)
+}
+
+// findSource returns the platform from which a cell of target fetches object, or nil. That is its own,
+// or else one with two copies, which spares the producer's link. object may be nil.
+func (m *Manager) findSource(object *ledgerpb.Object, target *Platform) (source *Platform) {
+	var previous *Platform
+	for _, replica := range object.GetReplicas() {
+		if !m.state.HasCopy(replica) {
+			continue
 		}
-		switch index := findLocation(locations, cellName); {
-		case index >= 0:
-			cost.readyAt = max(cost.readyAt, locations[index].readyAt)
-		case isLocated && m.state.HasCopy(ledger.FindReplica(m.state.Object(input.TaskId), cellName)):
-			cost.copiedBytes += input.SizeBytes
-		default:
-			cost.fetchedBytes += input.SizeBytes
+		platform := m.FindPlatformOf(replica.Cell)
+		if platform == target {
+			return target
+		}
+		if source == nil || platform == previous {
+			source = platform
+		}
+		previous = platform
+	}
+	return source
+}
+
+func (m *Manager) measureInputs(tenant string, inputs []*ledgerpb.Input, cellName string) (cost inputCost) {
+	if len(inputs) == 0 {
+		return cost
+	}
+	target := m.FindPlatformOf(cellName)
+	for _, input := range inputs {
+		if getStagedBytes(input) < minLocatedBytes && len(inputs) > maxLocatedInputCount {
+			cost.addFetch(nil, input.SizeBytes)
 			cost.unpackedBytes += input.UnpackedBytes
+			continue
+		}
+		var locations []inputLocation
+		if input.Artifact != "" {
+			locations = m.inputLocations.findLocations(tenant, input)
+		}
+		if index := findLocation(locations, cellName); index >= 0 {
+			cost.readyAt = max(cost.readyAt, locations[index].readyAt)
+			continue
+		}
+		cost.unpackedBytes += input.UnpackedBytes
+		switch object := m.findInputObject(tenant, input); {
+		case m.state.HasCopy(ledger.FindReplica(object, cellName)):
+			cost.copiedBytes += input.SizeBytes
+		case slices.ContainsFunc(locations, func(location inputLocation) bool { return m.FindPlatformOf(location.cell) == target }):
+			cost.addFetch(target, input.SizeBytes)
+		default:
+			cost.addFetch(m.findSource(object, target), input.SizeBytes)
 		}
 	}
 	return cost
@@ -122,33 +181,50 @@ func (m *Manager) EstimateStagingSteps(task *ledgerpb.Task, cell *ledger.Cell) (
 	if ledger.IsStarted(task) && task.Cell == name {
 		return 0, 0
 	}
-	cost, resumePoint := m.measureInputs(task, name), ledger.GetResumePoint(task)
+	cost, resumePoint := m.measureInputs(task.Tenant, task.Spec.Inputs, name), ledger.GetResumePoint(task)
 	if content := resumePoint.GetContent(); ledger.HasData(content) && ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), name) != resumePoint {
-		cost.fetchedBytes += lifecycle.GetContentBytes(content)
+		transferTime = m.EstimateTransferTime(name, lifecycle.GetContentBytes(content))
+	}
+	for _, fetch := range cost.fetches {
+		transferTime += findRoute(m.state.Time(), fetch.source, m.FindPlatformOf(name)).estimateTime(fetch.byteCount)
 	}
 	copyTime := min(cost.copiedBytes/copiedBytesPerMillisecond, m.EstimateTransferTime(name, cost.copiedBytes))
-	return max(0, cost.readyAt-m.state.Time()) + m.EstimateTransferTime(name, cost.fetchedBytes) + copyTime, cost.unpackedBytes / unpackedBytesPerMillisecond
+	return max(0, cost.readyAt-m.state.Time()) + min(transferTime, maxTransferTime) + copyTime, cost.unpackedBytes / unpackedBytesPerMillisecond
 }
 
-// ListCellsWithInputs returns some cells that hold the task's largest input, or have probably cached it.
-func (m *Manager) ListCellsWithInputs(task *ledgerpb.Task) (names []string) {
-	var largest *ledgerpb.Input
+// findLargestInput returns nil if the task has no input with data.
+func findLargestInput(task *ledgerpb.Task) (largest *ledgerpb.Input) {
 	for _, input := range task.Spec.Inputs {
-		if getStagedBytes(input) >= max(minLocatedBytes, getStagedBytes(largest)) {
+		if getStagedBytes(input) > getStagedBytes(largest) {
 			largest = input
 		}
 	}
-	if largest == nil {
+	return largest
+}
+
+// ListCellsWithInputs returns some cells that hold the task's largest input or have probably cached it, and then some that share a platform with a holder.
+func (m *Manager) ListCellsWithInputs(task *ledgerpb.Task) (names []string) {
+	largest := findLargestInput(task)
+	if largest == nil || getStagedBytes(largest) < minLocatedBytes && largest.Task == "" {
 		return nil
 	}
-	for _, replica := range m.state.Object(largest.TaskId).GetReplicas() {
+	var platforms []*Platform
+	// The producer's own platform is first among the replicas, and has the busiest link.
+	for _, replica := range slices.Backward(m.findInputObject(task.Tenant, largest).GetReplicas()) {
 		if m.state.HasCopy(replica) {
-			names = append(names, replica.Cell)
+			names, platforms = append(names, replica.Cell), append(platforms, m.FindPlatformOf(replica.Cell))
 		}
 	}
 	locations := m.inputLocations.findLocations(task.Tenant, largest)
 	for _, location := range slices.Backward(locations[max(0, len(locations)-maxPreferredCells):]) {
 		names = append(names, location.cell)
+	}
+	for _, platform := range slices.Compact(platforms) {
+		for index := range uint64(min(len(platform.Cells), maxNeighborCells)) {
+			if name := platform.Cells[(HashID(task.Id)+index)%uint64(len(platform.Cells))].Name; !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
 	}
 	return names
 }

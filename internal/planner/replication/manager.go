@@ -18,6 +18,8 @@ type Planner interface {
 	RetryTask(now int64, id uint64)
 	// RepeatLostUpdates gives old, a live task, the amendment and the requeue count of changes.
 	RepeatLostUpdates(now int64, old *ledgerpb.Task, changes LostChanges) error
+	// FindConsumerID returns the id of the oldest blocked task that depends on the task with the given id, or 0.
+	FindConsumerID(id uint64) uint64
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.
 	CheckStorageQuota(tenant string, usedBytes, sizeBytes int64) *ledgerpb.Result
 }
@@ -43,6 +45,9 @@ type Manager struct {
 	// artifactUsage sums each tenant's artifacts.
 	artifactUsage  map[string]artifactUsage
 	inputLocations inputLocations
+	// pendingResults holds, by task id, the results that the links count. largeResultBytes is the decaying maximum of the acknowledged ones.
+	pendingResults   map[uint64]pendingResult
+	largeResultBytes int64
 	// consumerCounts counts, by object id, the live tasks that have a task's outputs as an input. Such an object does not expire.
 	consumerCounts map[uint64]int
 	// lossDeadlines holds, by object id, the end of LostCopyTimeout for each object without a copy. It is local to one term of leadership.
@@ -56,7 +61,7 @@ func NewManager(state *ledger.State, committer *commit.Committer, planner Planne
 	return &Manager{
 		state: state, committer: committer, planner: planner, repairs: newRepairQueue(),
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
-		consumerCounts: map[uint64]int{}, lossDeadlines: map[uint64]int64{},
+		pendingResults: map[uint64]pendingResult{}, consumerCounts: map[uint64]int{}, lossDeadlines: map[uint64]int64{},
 	}
 }
 
@@ -69,10 +74,12 @@ func (m *Manager) Observe(change *ledger.Change) {
 		m.observeTask(task.Old, task.New)
 		m.countTransfer(task.Old, -1)
 		m.countTransfer(task.New, 1)
+		m.observeTaskLoad(task.Old, task.New)
 		m.inputLocations.observeTask(m.state.Time(), task.Old, task.New)
 	}
 	for _, object := range change.Objects {
 		m.observeObject(object.Old, object.New)
+		m.observeObjectLoad(object.Old, object.New)
 	}
 	isRetentionLowered := change.Policy.New != nil && getLongerRetention(change.Policy.New) < getLongerRetention(change.Policy.Old)
 	if copyCount, platformCount := m.state.CountRequiredCopies(); isRetentionLowered || copyCount != m.requiredCopies || platformCount != m.requiredPlatforms {

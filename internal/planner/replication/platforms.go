@@ -17,6 +17,7 @@ type Platform struct {
 	Cells     []*ledger.Cell
 	traffic   periodicTraffic
 	crosslink crosslinkHealth
+	loads     linkLoads
 	// senderIDs holds the moving tasks, and pendingSaveBytes sums the states of those for which awaitsSave holds.
 	senderIDs        ledger.IDSet
 	pendingSaveBytes int64
