@@ -46,3 +46,17 @@ func TestMassReconnectionFencesNoCellWhileOthersStillReturn(t *testing.T) {
 		t.Errorf("liveness after the reconnection = %v, expected lost", actual)
 	}
 }
+
+func TestNewDisksOfAWholeFleetRegisterOnceNoCellHasReturned(t *testing.T) {
+	d := newDataPlane(t, 8, 8)
+	for cell := range d.state.Cells("") {
+		d.silent[cell.Name] = true
+	}
+	d.advance(5 * liveness.DefaultCellTimeout)
+	for index := range uint64(8 * 8) {
+		cell := fmt.Sprintf("p%d-c%d", index%8, index/8)
+		d.register(cell, 1000+index, 1000+index)
+		delete(d.silent, cell)
+		d.advance(second / 2)
+	}
+}

@@ -56,7 +56,7 @@ func (m *Monitor) isDuplicateAgent(now int64, cell *ledger.Cell, agent *ledgerpb
 		return true
 	}
 	return record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && m.getHeartbeatAge(now, cell) < m.getUnreachableTimeout(cell) ||
-		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.reconnection.isActive
+		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.reconnection.isActive && !m.reconnection.hasStalled
 }
 
 // refuseDuplicate refuses agent, and raises the alarm once both processes have proved to run.

@@ -139,6 +139,8 @@ const minReconnectingCells = 32
 // so their silence is evidence of a failure only once cells have stopped returning.
 type massReconnection struct {
 	isActive bool
+	// hasStalled is set from a timeout without progress until more cells fall silent, or few are. The same silence may start another reconnection meanwhile.
+	hasStalled bool
 	// peakCount is the most cells that were disconnected, and lowCount the fewest since
 	// then. Only a new extreme is progress, so a cell that flaps prolongs nothing.
 	peakCount, lowCount int
@@ -149,11 +151,12 @@ type massReconnection struct {
 func (m *massReconnection) recordScan(now int64, disconnectedCount int, isMass bool, timeout int64) {
 	switch {
 	case !m.isActive && !isMass:
+		m.hasStalled = false
 	case !m.isActive || disconnectedCount > m.peakCount:
-		*m = massReconnection{isActive: true, peakCount: disconnectedCount, lowCount: disconnectedCount, progressTime: now}
+		*m = massReconnection{isActive: true, hasStalled: m.hasStalled && disconnectedCount <= m.peakCount, peakCount: disconnectedCount, lowCount: disconnectedCount, progressTime: now}
 	case disconnectedCount < m.lowCount:
 		m.lowCount, m.progressTime = disconnectedCount, now
 	case now-m.progressTime >= timeout:
-		m.isActive = false
+		m.isActive, m.hasStalled = false, true
 	}
 }
