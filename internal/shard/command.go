@@ -21,8 +21,8 @@ const (
 	minBacklogTime = 3
 	maxReportDelay = 100
 	// The registrations' turn ends once their cells have maxCapturedTasks, because
-	// captureSchedules reads every one of those after the time slice.
-	maxCapturedTasks = 1024
+	// captureSchedules reads every one of those after the time slice, on all cores.
+	maxCapturedTasks = 4096
 	// A class's turn ends after maxTurnCommands, even if the clock stands still.
 	maxTurnCommands = 1024
 )

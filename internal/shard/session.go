@@ -234,19 +234,35 @@ func (c *Core) newReportCall(session *Session, reports []*agentpb.NumberedReport
 // stage, which is about to close. Each session gets its copy when the stage is
 // released, and the changes of later stages after that.
 func (c *Core) captureSchedules() {
+	if len(c.pipeline.registered) == 0 {
+		return
+	}
+	type capture struct {
+		cell    *attachedCell
+		update  *agentpb.ScheduleUpdate
+		digests []uint64
+	}
+	var captures []*capture
 	for _, cell := range c.pipeline.registered {
+		captured := &capture{cell: cell}
+		captures = append(captures, captured)
 		// No command that retires a cell runs between a registration and the end of its Step.
 		ledgerCell := c.state.Cell(cell.name)
 		cell.name, cell.platform = ledgerCell.Name, ledgerCell.Record.Platform
 		if c.isOpen(cell.session) {
 			c.cellSessions[cell.name] = cell.session
 		}
-		update := schedule.MakeFullUpdate(ledgerCell, c.state.Sequence())
 		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {
-				c.addPublisherJob(1, func(p *publisher) { p.attachCell(cell, update) })
+				c.addPublisherJob(1, func(p *publisher) { p.attachCell(cell, captured.update, captured.digests) })
 			}
 		})
 	}
+	c.state.RunReadOnly(func() {
+		runInParallel(c.runInBackground, captures, func(captured *capture) {
+			captured.update = schedule.MakeFullUpdate(c.state.Cell(captured.cell.name), c.state.Sequence())
+			captured.digests = agentpb.HeldSchedule{Tasks: captured.update.Tasks, Objects: captured.update.Objects}.ListDigests()
+		})
+	})
 	c.pipeline.registered = nil
 }

@@ -1,8 +1,6 @@
 package agentpb
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -42,7 +40,8 @@ func (h HeldSchedule) ListDigests() []uint64 {
 }
 
 // OmitHeldRecords removes from update, a full one, the records that digests lists, and marks them in update.Unchanged.
-func OmitHeldRecords(update *ScheduleUpdate, digests []uint64) {
+// updateDigests is the result of ListDigests for the records of update.
+func OmitHeldRecords(update *ScheduleUpdate, updateDigests, digests []uint64) {
 	if len(digests) == 0 {
 		return
 	}
@@ -51,15 +50,21 @@ func OmitHeldRecords(update *ScheduleUpdate, digests []uint64) {
 		indexes[digest] = index
 	}
 	update.Unchanged = make([]byte, (len(digests)+7)/8)
-	markIfHeld := func(digest uint64) bool {
-		index, isHeld := indexes[digest]
-		if isHeld {
-			update.Unchanged[index/8] |= 1 << (index % 8)
+	taskDigests, objectDigests := updateDigests[:len(update.Tasks)], updateDigests[len(update.Tasks):]
+	update.Tasks = omitHeld(update.Tasks, taskDigests, indexes, update.Unchanged)
+	update.Objects = omitHeld(update.Objects, objectDigests, indexes, update.Unchanged)
+}
+
+// omitHeld returns the records whose digests are not in heldIndexes, and sets the bits of the others in unchanged.
+func omitHeld[R any](records []R, digests []uint64, heldIndexes map[uint64]int, unchanged []byte) (changed []R) {
+	for position, record := range records {
+		if index, isHeld := heldIndexes[digests[position]]; isHeld {
+			unchanged[index/8] |= 1 << (index % 8)
+		} else {
+			changed = append(changed, record)
 		}
-		return isHeld
 	}
-	update.Tasks = slices.DeleteFunc(update.Tasks, func(task *ledgerpb.Task) bool { return markIfHeld(computeTaskDigest(task)) })
-	update.Objects = slices.DeleteFunc(update.Objects, func(object *ledgerpb.Object) bool { return markIfHeld(computeObjectDigest(object)) })
+	return changed
 }
 
 // Restore undoes OmitHeldRecords for the digests of h. Later changes may have been merged into update, and take precedence.
