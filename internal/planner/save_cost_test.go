@@ -81,3 +81,29 @@ func TestNewJobIsExpectedToCompressAsTheMeasuredShareOfAllState(t *testing.T) {
 		t.Errorf("EstimateFullCopyBytes = %d, expected 30e9", actual)
 	}
 }
+
+// A holder reads 50 GB in 50 s, and the link carries the delta of 1 MB in a millisecond.
+func TestLargeStateWithSmallDeltaTakesPointsInsteadOfSaturatingTheDisks(t *testing.T) {
+	d := newPointPlane(t)
+	d.backplaneRate = 1.25e9
+	for _, name := range []string{"p0-c0", "p0-c1", "p0-c2", "p1-c0", "p1-c1", "p1-c2"} {
+		d.publish(name, false)
+	}
+
+	task := d.state.Task(d.submit("p0-c0", withLargeState, func(spec *pb.Spec) { spec.CheckpointInterval, spec.DirtyMillionths = 10*second, 20 }))
+
+	if partnerInterval := task.Recovery.GetPartnerInterval(); task.CheckpointInterval < 50*second || partnerInterval != 10*second {
+		t.Errorf("checkpoint_interval=%d and partner_interval=%d, expected at least 50 s and 10 s", task.CheckpointInterval, partnerInterval)
+	}
+}
+
+func TestLargeJobWhoseStateCompressesIsCopiedToAnotherPlatformEveryHour(t *testing.T) {
+	d := newPointPlane(t)
+	id := d.submit("p0-c0", withLargeState)
+
+	task := d.recordMeasuredPoint(id, withTransferredBytes(10e9), d.findPartner(id))
+
+	if recovery := task.Recovery; task.CheckpointInterval > hour && (!recovery.IsPartnerRemote || recovery.PartnerInterval > hour) {
+		t.Errorf("checkpoint_interval=%d with %v, expected a copy outside the platform every hour", task.CheckpointInterval, recovery)
+	}
+}

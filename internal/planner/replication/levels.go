@@ -44,13 +44,13 @@ type savePlan struct {
 
 // lossModel holds what a job's choice of level depends on. Times are milliseconds of run time.
 type lossModel struct {
-	stateBytes, dirtyBytes            float64
-	desiredInterval, maxInterval      float64
-	remainingTime                     float64
-	offCellAge, offPlatformAge        float64
-	localPrice, remotePrice           float64
-	hasLocalCopy, hasRemoteCopy       bool
-	hasLocalPartner, hasOtherPlatform bool
+	stateBytes, dirtyBytes              float64
+	desiredInterval, maxInterval        float64
+	remainingTime, verificationInterval float64
+	offCellAge, offPlatformAge          float64
+	localPrice, remotePrice             float64
+	hasLocalCopy, hasRemoteCopy         bool
+	hasLocalPartner, hasOtherPlatform   bool
 	// platformShare is the share of a cell's losses in which its whole platform is lost.
 	platformShare float64
 }
@@ -97,7 +97,7 @@ func (m *Manager) mayTakePoints(task *ledgerpb.Task) bool {
 
 func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePlan {
 	spec := task.Spec
-	plan := savePlan{checkpointInterval: m.chooseCheckpointInterval(task, cell)}
+	plan := savePlan{checkpointInterval: max(m.chooseCheckpointInterval(task, cell), m.computeVerificationInterval(task, cell))}
 	if plan.checkpointInterval == lifecycle.GetDesiredInterval(spec) || !m.mayTakePoints(task) || !m.HasStorageForPoints(task, cell.Name) {
 		return plan
 	}
@@ -129,7 +129,8 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 		offCellAge:      float64((workDone - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / spec.Power),
 		offPlatformAge:  float64((workDone - ledger.FindOffPlatformCheckpoint(task).GetWorkDone()) / spec.Power),
 		hasLocalPartner: len(platform.Cells) > 1, hasOtherPlatform: len(m.platforms) > 1,
-		platformShare: cellMTBF / (cellMTBF + platformMTBF),
+		verificationInterval: float64(m.computeVerificationInterval(task, cell)),
+		platformShare:        cellMTBF / (cellMTBF + platformMTBF),
 	}
 	if model.remainingTime <= 0 { // The job overruns.
 		model.remainingTime = float64(spec.Duration)
@@ -165,9 +166,9 @@ func (l *lossModel) computeLoss(age, copyCount float64) float64 {
 }
 
 // evaluateLevel returns the best interval of a level whose bytes cost price and that covers the given share of the
-// losses, and its expected loss plus its cost. The interval is near Young's, and divides the time from the last copy to the job's end.
-func (l *lossModel) evaluateLevel(price, coveredShare float64, hasCopy bool) (interval, cost float64) {
-	youngInterval := max(l.desiredInterval, math.Sqrt(2*price*l.dirtyBytes/coveredShare))
+// losses, and its expected loss plus its cost. The interval is near Young's, is at least minInterval, and divides the time from the last copy to the job's end.
+func (l *lossModel) evaluateLevel(price, coveredShare, minInterval float64, hasCopy bool) (interval, cost float64) {
+	youngInterval := max(minInterval, math.Sqrt(2*price*l.dirtyBytes/coveredShare))
 	span := min(l.offCellAge, youngInterval) + l.remainingTime
 	minCopyCount, firstCopyBytes := 0.0, 0.0
 	if !hasCopy {
@@ -180,10 +181,10 @@ func (l *lossModel) evaluateLevel(price, coveredShare float64, hasCopy bool) (in
 			interval, cost = span/(copyCount+1), candidate
 		}
 	}
-	if youngInterval == l.desiredInterval {
+	if youngInterval == minInterval {
 		return youngInterval, cost
 	}
-	return min(max(interval, l.desiredInterval), l.maxInterval), cost
+	return min(max(interval, minInterval), l.maxInterval), cost
 }
 
 // chooseLevel returns the plan with the least expected loss plus cost, without its local interval.
@@ -200,21 +201,21 @@ func (l *lossModel) chooseLevel() savePlan {
 		}
 	}
 	if l.hasLocalPartner {
-		interval, cost := l.evaluateLevel(l.localPrice, 1-l.platformShare, l.hasLocalCopy)
+		interval, cost := l.evaluateLevel(l.localPrice, 1-l.platformShare, l.desiredInterval, l.hasLocalCopy)
 		consider(savePlan{checkpointInterval: never, partnerInterval: int64(interval)}, cost+platformLoss)
 		// An occasional acknowledgement, of the whole state, also covers the loss of the platform.
 		price := l.localPrice + l.remotePrice
-		rareInterval := max(interval, math.Sqrt(2*price*l.stateBytes/l.platformShare))
+		rareInterval := max(interval, l.verificationInterval, math.Sqrt(2*price*l.stateBytes/l.platformShare))
 		if l.hasOtherPlatform && rareInterval < (l.offPlatformAge+l.remainingTime)/2 {
 			consider(savePlan{checkpointInterval: int64(rareInterval), partnerInterval: int64(interval)},
 				cost+(l.platformShare*rareInterval/2+price*l.stateBytes/rareInterval)*l.remainingTime)
 		}
 	}
 	if l.hasOtherPlatform {
-		interval, cost := l.evaluateLevel(l.localPrice+l.remotePrice, 1, l.hasRemoteCopy)
+		interval, cost := l.evaluateLevel(l.localPrice+l.remotePrice, 1, l.desiredInterval, l.hasRemoteCopy)
 		consider(savePlan{checkpointInterval: never, partnerInterval: int64(interval), isPartnerRemote: true}, cost)
 	}
-	interval, cost := l.evaluateLevel(l.localPrice+2*l.remotePrice, 1, l.hasRemoteCopy && l.offPlatformAge <= l.offCellAge)
+	interval, cost := l.evaluateLevel(l.localPrice+2*l.remotePrice, 1, max(l.desiredInterval, l.verificationInterval), l.hasRemoteCopy && l.offPlatformAge <= l.offCellAge)
 	if interval <= maxAcknowledgedSlowdown*l.desiredInterval {
 		// An acknowledgement also commits outputs and survives a second loss, which is worth half a desired interval.
 		cost -= l.remainingTime * l.desiredInterval / 2

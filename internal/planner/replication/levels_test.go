@@ -17,7 +17,7 @@ func TestIntervalDividesRemainingTime(t *testing.T) {
 	} {
 		model := &lossModel{stateBytes: 10_000, dirtyBytes: 1000, desiredInterval: 10, maxInterval: 1e6, offCellAge: test.age, remainingTime: test.remainingTime}
 
-		if actual, _ := model.evaluateLevel(500, 1, test.hasCopy); actual != test.expected {
+		if actual, _ := model.evaluateLevel(500, 1, model.desiredInterval, test.hasCopy); actual != test.expected {
 			t.Errorf("%s: interval = %v, expected %v", name, actual, test.expected)
 		}
 	}
