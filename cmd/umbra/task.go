@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,7 @@ func newTaskExplainCommand() *cobra.Command {
 				addDecisionFields(rows, outlook, now)
 				rows.addField("Deadline", formatTimeFrom(task.Spec.GetDeadline(), now))
 				rows.addField("Checkpoint", describeCheckpoint(task, now))
-				addReservation(rows, task.Reservation)
+				addReservation(rows, slices.Concat(task.Reservation, task.Lease))
 			})
 		}),
 	}

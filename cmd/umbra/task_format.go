@@ -99,6 +99,8 @@ func describeChange(change *umbrav1.Change) string {
 		return fmt.Sprintf("runs at down to %s of the requested %s", units.FormatWatts(change.Granted), units.FormatWatts(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION:
 		return "is suspended for " + formatSeconds(change.Granted) + " in total"
+	case umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER:
+		return "runs on power that other jobs leave unused, until a reservation is free"
 	case umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION:
 		return fmt.Sprintf("is planned for %s, since the declared %s would miss the deadline", formatSeconds(change.Granted), formatSeconds(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_LATER_START:
@@ -129,6 +131,8 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 		switch {
 		case window.Reserved:
 			rows.addField("Window", strings.TrimSuffix("reserved on "+decision.Cell, " on "))
+		case slices.ContainsFunc(decision.Changes, func(change *umbrav1.Change) bool { return change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER }):
+			rows.addField("Window", "leased on "+decision.Cell)
 		case decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED || decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES:
 			rows.addField("Window", "until the deadline; part of the work has no reservation")
 		case window.Unlikely:
@@ -296,8 +300,8 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		rows.addField("Usage", fmt.Sprintf("%s, %s transferred, %s",
 			units.FormatWattHours(task.EnergyWattHours), units.FormatBytes(task.TransferredBytes), formatCount(int(task.MoveCount), "move")))
 	}
-	if len(task.Reservation) > 1 {
-		addReservation(rows, task.Reservation)
+	if profile := slices.Concat(task.Reservation, task.Lease); len(profile) > 1 {
+		addReservation(rows, profile)
 	}
 }
 

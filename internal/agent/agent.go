@@ -96,6 +96,8 @@ type Config struct {
 
 // agent is the state that the cells of a process share.
 type agent struct {
+	// capLowered is notified when a cell sets hasCappedPrograms.
+	capLowered wait.Signal
 	Config
 	// ctx ends when the process shuts down.
 	ctx       context.Context
@@ -142,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	a := &agent{Config: config, ctx: ctx, stop: stop, startedAt: time.Now(), cellsByName: map[string]*cell{}}
+	a := &agent{capLowered: wait.NewSignal(), Config: config, ctx: ctx, stop: stop, startedAt: time.Now(), cellsByName: map[string]*cell{}}
 	if a.record, err = a.describeProcess(directory.diskID); err != nil {
 		return err
 	}
@@ -175,6 +177,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	a.goroutines.Go(a.runCPUMeter)
 	a.goroutines.Go(a.reportMeasurements)
+	a.goroutines.Go(a.watchCappedPrograms)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
 	if a.AwaitEngine != nil {

@@ -45,6 +45,8 @@ type cell struct {
 	isDrawPending bool
 	// reportedHeat is the highest job heat that the hardware may hold: the last confirmed, or one sent since.
 	reportedHeat atomic.Int64
+	// hasCappedPrograms is set if a program may have a powerCap.
+	hasCappedPrograms atomic.Bool
 	// corePower is the sensed draw of one busy core, or 0.
 	corePower atomic.Int64
 	// isOverheadInSafetyShare is CellReading.safety_share_includes_agent of the last reading.

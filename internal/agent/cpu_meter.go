@@ -53,11 +53,12 @@ func (a *agent) meterWindow(duration int64, usedTime time.Duration) {
 	}
 }
 
-// reportMeasurements keeps each cell's overhead, and the state sizes of its programs, current in the ledger.
+// reportMeasurements keeps each cell's overhead, and the state sizes and needs of its programs, current in the ledger.
 func (a *agent) reportMeasurements() {
 	for wait.Sleep(a.ctx, heartbeatInterval) {
 		for _, c := range a.cells {
 			c.reportMeasurements()
+			c.estimateNeeds()
 		}
 	}
 }

@@ -50,6 +50,10 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		return
 	}
 	grantedMilliwatts := int64(math.Round(share * float64(w.job.Task.Spec.Power)))
+	if w.powerCap != 0 {
+		grantedMilliwatts = w.powerCap
+	}
+	w.need.samples = [2]driver.Usage{}
 	// A device cannot be throttled, so it takes its part first, and a grant that does not exceed that part suspends the job.
 	devicePower := ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)
 	if grantedMilliwatts = max(0, grantedMilliwatts-devicePower); grantedMilliwatts == 0 && devicePower > 0 {

@@ -71,6 +71,9 @@ type workspace struct {
 	isRemoved             bool
 	metered               driver.Metered
 	earlierUsage          *ledgerpb.Usage
+	need                  needEstimator
+	// powerCap is the argument of the last SetPowerCap.
+	powerCap int64
 	// isStagingArrival is set while prepareArrival stages the inputs.
 	isStagingArrival bool
 	// If hasAttemptedStaging, stagingErr is the result of the last such staging.

@@ -231,3 +231,9 @@ type Metered interface {
 	// GetUsage returns the last measurement, and whether the job's processes are gone.
 	GetUsage() (usage Usage, hasEnded bool)
 }
+
+// Watchable is a [Metered] instance that can be measured often, at a cost.
+type Watchable interface {
+	// SetWatched has the result of GetUsage renewed every 50 ms. It does not block.
+	SetWatched(isWatched bool)
+}

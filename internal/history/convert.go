@@ -91,8 +91,8 @@ func (c Converter) ConvertCommit(commit *umbrav1.Commit, received time.Duration)
 func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
 	return TaskRecord{
 		TaskKey: TaskKey{task.Tenant, task.RequestId}, Status: c.ConvertStatus(task),
-		Reservation: convertAll(task.Reservation, c.convertSegment),
-		MoveTarget:  task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
+		Reservation: convertAll(task.Reservation, c.convertSegment), Lease: convertAll(task.Lease, c.convertSegment),
+		MoveTarget: task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
 		Grants:       Grants{task.Dispatch.GetResetEpoch(), task.Dispatch.GetHandoffEpoch(), task.Dispatch.GetPartnerCell()},
 		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task),

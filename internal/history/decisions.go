@@ -27,7 +27,7 @@ func (t *taskChecker) checkDecisions() {
 		if previous.IsFinished() && !t.isRequeue(previous, revision) {
 			t.report(RuleChangeAfterFinish, at, "revision %d in state %s follows the final state %s", revision.Revision, revision.State, previous.State)
 		}
-		if revision.IsFinished() && len(revision.Reservation)+len(revision.MoveReservation) > 0 {
+		if revision.IsFinished() && len(revision.GetProfile())+len(revision.MoveReservation) > 0 {
 			t.report(RuleChangeAfterFinish, at, "the task keeps a reservation in state %s", revision.State)
 		}
 		if index > 0 && revision.Shard != previous.Shard {

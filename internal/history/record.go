@@ -230,6 +230,7 @@ type TaskRecord struct {
 	TaskKey
 	Status
 	Reservation []Segment `json:"reservation,omitempty"`
+	Lease       []Segment `json:"lease,omitempty"`
 	// MoveReservation is on MoveTarget.
 	MoveTarget      string     `json:"move_target,omitempty"`
 	MoveReservation []Segment  `json:"move_reservation,omitempty"`

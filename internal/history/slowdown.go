@@ -32,12 +32,12 @@ func isSilentlySlowed(previous, revision *Revision) bool {
 		return false
 	}
 	at := revision.Time
-	power := findPower(previous.Reservation, at)
-	if findPower(revision.Reservation, at) >= power {
+	power := findPower(previous.GetProfile(), at)
+	if findPower(revision.GetProfile(), at) >= power {
 		return false
 	}
-	rest := Interval{at, previous.Reservation[len(previous.Reservation)-1].End}
-	return sumWork(previous.Reservation, rest)-sumWork(revision.Reservation, rest) > float64(power)*GracePeriod.Seconds()
+	rest := Interval{at, previous.GetProfile()[len(previous.GetProfile())-1].End}
+	return sumWork(previous.GetProfile(), rest)-sumWork(revision.GetProfile(), rest) > float64(power)*GracePeriod.Seconds()
 }
 
 func findPower(segments []Segment, at time.Duration) int64 {

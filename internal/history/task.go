@@ -13,13 +13,21 @@ type Revision struct {
 	TaskRecord
 }
 
+// GetProfile returns the segments that the job follows on its cell.
+func (r *Revision) GetProfile() []Segment {
+	if len(r.Lease) > 0 {
+		return r.Lease
+	}
+	return r.Reservation
+}
+
 // GetStateAt returns the state at a time at which the revision is current. A
 // started job alternates between running and suspended by its profile, without a commit.
 func (r *Revision) GetStateAt(at time.Duration) string {
 	if r.State != StateRunning && r.State != StateSuspended {
 		return r.State
 	}
-	if slices.ContainsFunc(r.Reservation, func(segment Segment) bool { return segment.Power > 0 && segment.Start <= at && at < segment.End }) {
+	if slices.ContainsFunc(r.GetProfile(), func(segment Segment) bool { return segment.Power > 0 && segment.Start <= at && at < segment.End }) {
 		return StateRunning
 	}
 	return StateSuspended

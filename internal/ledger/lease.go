@@ -14,10 +14,10 @@ import (
 
 // leaseLayer sums the leases of a cell.
 type leaseLayer struct {
-	// budget has no limits. It is nil while the cell has no lease.
-	budget    *timeline.Timeline
-	count     int
-	footprint timeline.Load
+	// budget has no limits. It is nil while the cell has neither a lease nor a lender.
+	budget             *timeline.Timeline
+	count, lenderCount int
+	footprint          timeline.Load
 	// evictionCount counts the other instances for which HasScheduledEviction holds.
 	evictionCount int
 }
@@ -51,9 +51,10 @@ func (c *Cell) GetAdmissibleFootprint() timeline.Load {
 	return c.GetVacancy().Plus(leased)
 }
 
-// AddLeases adds the cell's lease layer from now on to budget.
+// AddLeases adds to budget what the cell's leases have from now on, less what is lent to them.
 func (c *Cell) AddLeases(budget *timeline.Timeline, now int64) {
 	for grant := range c.leases.listGrants(now) {
+		grant.Load.Power, grant.Load.Heat = max(0, grant.Load.Power), max(0, grant.Load.Heat)
 		budget.AddGrant(grant)
 	}
 }
@@ -79,30 +80,36 @@ func (l *leaseLayer) listGrants(now int64) iter.Seq[timeline.Grant] {
 
 // countTask adds task, an instance on the layer's cell, multiplied by sign, which is 1 or -1.
 func (l *leaseLayer) countTask(task *ledgerpb.Task, sign int64) {
-	if !IsRevocable(task) {
-		return
-	}
-	if task.Lease == nil {
+	isLessee := IsRevocable(task) && task.Lease != nil
+	if IsRevocable(task) && !isLessee {
 		l.evictionCount += int(sign)
+	}
+	if !isLessee && !IsLending(task) {
 		return
 	}
 	if l.budget == nil {
 		budget := timeline.New()
 		l.budget = &budget
 	}
-	footprint := GetInstanceFootprint(task.Spec).Times(sign)
-	l.footprint = l.footprint.Plus(footprint)
-	l.budget.Add(0, timeline.Forever, footprint)
-	for _, segment := range task.Lease.Segments {
-		l.budget.Add(segment.Start, segment.End, timeline.Load{Power: sign * segment.Power, Heat: sign * segment.Heat})
+	AddLeasedLoad(l.budget, task, sign)
+	if IsLending(task) {
+		l.lenderCount += int(sign)
 	}
-	if l.count += int(sign); l.count == 0 {
+	if isLessee {
+		footprint := GetInstanceFootprint(task.Spec).Times(sign)
+		l.count, l.footprint = l.count+int(sign), l.footprint.Plus(footprint)
+		l.budget.Add(0, timeline.Forever, footprint)
+	}
+	if l.count+l.lenderCount == 0 {
 		l.budget = nil
 	}
 }
 
-// checkLeases returns an error if the cell's leases draw more than its reservations leave free.
+// checkLeases returns an error if the cell's leases need more than its reservations leave free or lend.
 func (c *Cell) checkLeases(now int64) error {
+	if c.leases.count == 0 {
+		return nil
+	}
 	for grant := range c.leases.listGrants(now) {
 		grant.Load = timeline.Load{Power: grant.Load.Power, Heat: grant.Load.Heat}
 		if shortfall, time := c.Timeline.FindShortfall(grant); shortfall.IsFound() {

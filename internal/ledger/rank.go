@@ -32,9 +32,9 @@ func GetPriorityRank(spec *ledgerpb.Spec) ledgerpb.Rank {
 	return RankStandard
 }
 
-// GetRank returns the task's stored rank, or that of its priority if it has none. An overrunning job has RankLease.
+// GetRank returns the task's stored rank, or that of its priority if it has none. An overrunning or borrowing job has RankLease.
 func GetRank(task *ledgerpb.Task) ledgerpb.Rank {
-	if IsOverrunning(task) {
+	if IsOverrunning(task) || IsBorrowing(task) {
 		return RankLease
 	}
 	return cmp.Or(task.Rank, GetPriorityRank(task.Spec))

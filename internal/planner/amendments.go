@@ -50,7 +50,7 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 		return nil
 	}
 	spec := task.Spec
-	if !spec.MayOverrun && (task.Lease != nil || task.EstimatedDuration != 0) {
+	if !spec.MayOverrun && (task.Lease != nil && !ledger.IsBorrowing(task) || task.EstimatedDuration != 0) {
 		task.EstimatedDuration, task.ExtraWork = 0, max(0, ledger.EstimateWorkDone(task, now)+spec.Power*(ledger.OverrunGrace-spec.Duration))
 	}
 	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {

@@ -64,10 +64,18 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	cell.isFillOwed = false
 	cost, sequence := p.committer.GetCost(), p.state.Sequence()
-	if !p.speedUpTasks(now, cell) || !p.fillCellFrom(now, now, cell) || !p.fillGap(now, cell) {
+	if !p.speedUpTasks(now, cell) {
+		return false
+	}
+	p.promoteBorrowers(now, cell)
+	p.renewLeases(now, p.listFavoredOverruns(now, cell, umbrav1.Priority_PRIORITY_BATCH)...)
+	if !p.fillCellFrom(now, now, cell) || !p.fillGap(now, cell) {
 		return false
 	}
 	p.renewCellLeases(now, cell)
+	if !p.lendSpareLoad(now, cell) {
+		return false
+	}
 	wastedCost := p.committer.GetCost() - cost - usefulCost*int64(p.state.Sequence()-sequence)
 	cell.nextFillAt = now + min(wastedCost*p.costRate.perMillisecond/busyCostRate, maxFillDelay)
 	return true

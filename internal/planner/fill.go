@@ -54,18 +54,26 @@ type fill struct {
 	hasSkipped bool
 	// hasConstrained is set if a constrainedPool has waiters for the cell.
 	hasConstrained bool
+	// isLending makes free the load that is spare for leases, on which the waiters then start.
+	isLending bool
 }
 
 // fillCellFrom starts waiters on the cell while they fit, row by row of the queues: first the urgent ones, and then any.
 // It examines a bounded number of waiters beyond those that it starts or demotes.
 // It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) fillCellFrom(now, start int64, cell *cellEntry) bool {
+	return p.runFill(fill{now: now, start: start, cell: cell})
+}
+
+// runFill is fillCellFrom for f, which has its times, its cell and isLending.
+func (p *Planner) runFill(f fill) bool {
+	now, cell := f.now, f.cell
 	shared, pinned := &p.fleet.all.queues, &cell.platform.queues
 	hasConstrained := p.fleet.hasConstrainedWaiters(cell)
 	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() && !hasConstrained {
 		return true
 	}
-	f := fill{planner: p, now: now, start: start, cell: cell, hasConstrained: hasConstrained, headroom: cell.trend.PredictRamp(now, estimates.MinRampLookahead)}
+	f.planner, f.hasConstrained, f.headroom = p, hasConstrained, cell.trend.PredictRamp(now, estimates.MinRampLookahead)
 	f.updateFreeLoad()
 	if f.pinnedSizes|f.sharedSizes == 0 && !hasConstrained {
 		return true
@@ -100,6 +108,9 @@ func (f *fill) fillFromRows() bool {
 
 func (f *fill) updateFreeLoad() {
 	f.free = f.cell.Timeline.At(f.start).Free().Minus(f.headroom)
+	if f.isLending {
+		f.free = f.cell.GetSpareLoad(f.start).Minus(f.headroom)
+	}
 	f.pinnedSizes = f.cell.platform.queues.findFittingSizes(f.free)
 	f.sharedSizes = f.planner.fleet.all.queues.findFittingSizes(f.free)
 }
@@ -196,13 +207,13 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 func (f *fill) offerLoad(w *waiter) bool {
 	p := f.planner
 	p.committer.AddCost(1)
-	if w.reservedCell != f.cell && !f.canFinish(w) {
+	if w.reservedCell != f.cell && !f.isLending && !f.canFinish(w) {
 		return false
 	}
 	task := p.state.Task(w.id)
 	if target := p.findDemotion(task, w); target > w.tier {
 		p.setTier(w, task, target, w.isSelected)
-	} else if level := w.tier; p.startWaiter(f.now, f.start, task, f.cell) {
+	} else if level := w.tier; f.isLending && p.startBorrower(f.now, task, f.cell) || !f.isLending && p.startWaiter(f.now, f.start, task, f.cell) {
 		p.fleet.countStart(f.now, level, w, f.cell)
 		f.updateFreeLoad()
 	} else {
@@ -255,7 +266,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
-	if !found {
+	if !found || p.yieldsToOverrun(now, old, cell, &demand, profile) {
 		return false
 	}
 	if _, isBlocked := p.checkHost(old, cell); isBlocked || start > now && !p.canDispatch(now, old, cell, start) {

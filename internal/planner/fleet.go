@@ -28,9 +28,11 @@ const maxCountedBytes = 1 << 46
 // does. The leader re-ranks the marked cells before it searches, and visits
 // them in Tick to hand their free load to waiting tasks.
 type fleet struct {
-	cells     hashindex.Names[cellEntry]
-	all       *pool
-	platforms map[string]*pool
+	// lenderCount counts the tasks for which ledger.IsLending holds.
+	lenderCount int64
+	cells       hashindex.Names[cellEntry]
+	all         *pool
+	platforms   map[string]*pool
 	// addedPlatforms lists the new platforms whose queues may lack waiters that name them.
 	addedPlatforms []string
 	// unranked and changed list the cells with isUnranked and isChanged.
@@ -93,6 +95,8 @@ type cellEntry struct {
 	// countedLimit is the cell's term of fleet.capacity.
 	countedLimit  timeline.Load
 	criticalPower int64
+	// borrowers is in ascending order of id.
+	borrowers []borrower
 	// unobservedRiseAt is the result of telemetry.FindUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -253,9 +257,10 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if !ledger.IsStarted(task) {
 		return
 	}
+	f.countLoan(cell, task, sign)
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
-	} else if !ledger.HasJobExited(task) && !ledger.IsStopping(task) && isSlowed(task) {
+	} else if !ledger.HasJobExited(task) && !ledger.IsBorrowing(task) && !ledger.IsStopping(task) && isSlowed(task) {
 		cell.slowed.addTask(task)
 	}
 }

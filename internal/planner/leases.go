@@ -228,14 +228,18 @@ func (t *tenant) getPowerLimit(priority umbrav1.Priority) int64 {
 
 // amendLease follows a change of the deadline or the max_duration of task, a new record with a lease.
 func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
-	if task.Spec.MayOverrun {
+	if ledger.IsBorrowing(task) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		task.Lease = ledger.CopyMessage(task.Lease)
+		task.Lease.ExpiresAt = task.Spec.Deadline
+		return
+	}
+	if task.Spec.MayOverrun && !ledger.IsBorrowing(task) {
 		if lifecycle.GetReservationEnd(task) > now {
 			preemption.RequestLease(now, task)
 		}
 		return
 	}
-	lifecycle.ReplaceProfile(now, task, nil)
-	task.Lease = nil
+	lifecycle.EndLease(now, task)
 	if !ledger.IsStopping(task) && mayExtendReservation(task) {
 		p.continueTask(now, task, preemption.LevelNone)
 	}

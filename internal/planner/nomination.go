@@ -27,6 +27,8 @@ type nomination struct {
 	quotaWait quotaYield
 	// storageCells, if not nil, is the Task.StorageCells for which victims are evicted.
 	storageCells []string
+	// isBorrowed makes profile a lease.
+	isBorrowed bool
 }
 
 // checkPolicy returns why the task may not get a reservation now, whatever is free.
@@ -111,13 +113,17 @@ func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenan
 
 // nominatePlacement is nominateTask for a task that policy and quota allow.
 func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
-	// 1. Take load that no reservation holds now.
+	// 1. Take load that no reservation holds now, or else borrow what one leaves unused.
 	search := p.newSearch(now, task)
 	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)
 	search.demand.LatestStart = search.demand.Start
 	search.searchCells(preferredCells)
 	if search.best != nil {
 		return search.nominateBest()
+	}
+
+	if nominee := p.nominateLease(now, task, owner, preferredCells); nominee.cell != nil {
+		return nominee
 	}
 
 	// 2. Ask the plan. In a long backlog, a task goes on only if it is selected and urgent, or has precedence.
@@ -220,6 +226,9 @@ func (s *search) nominateWait(start estimate) nomination {
 func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomination) []*ledgerpb.Task {
 	if nominee.cell != nil {
 		p.assignProfile(now, task, nominee.cell, nominee.profile)
+	}
+	if nominee.isBorrowed {
+		convertToLease(now, task)
 	}
 	if nominee.storageCells != nil {
 		task.StorageCells = nominee.storageCells

@@ -100,7 +100,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	p.adaptDemand(s.now, s.task, &demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)
 	profile, found := p.fitDemand(s.now, s.task, cell, &demand)
-	if !found {
+	if !found || p.yieldsToOverrun(s.now, s.task, cell, &demand, profile) {
 		return false
 	}
 	cost := getEnd(profile)

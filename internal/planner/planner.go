@@ -322,6 +322,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
 	case *ledgerpb.Report_Overhead:
 		return p.recordOverhead(now, report.Cell, kind.Overhead)
+	case *ledgerpb.Report_Draw:
+		return p.recordDraw(now, report.Cell, kind.Draw)
 	case *ledgerpb.Report_StateSize:
 		return p.replicas.RecordStateSize(now, report.Cell, kind.StateSize)
 	case *ledgerpb.Report_Unpacking:

@@ -35,7 +35,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if task.WorkDone > ledger.GetResumePoint(task).GetWorkDone() {
 		gaps.RecordStart(task, task.WorkTime, task.WorkDone/task.Spec.Power)
 	}
-	if task.Lease != nil && !ledger.IsOverrunning(task) {
+	if task.Lease != nil && !ledger.IsBorrowing(task) && !ledger.IsOverrunning(task) {
 		return commit.EmptyResult // The report predates the lease.
 	}
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
@@ -48,7 +48,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	}
 	if ledger.IsOverrunning(task) {
 		transaction := p.committer.NewTransaction(now, task)
-		if task.Lease == nil {
+		if task.Lease == nil || ledger.IsBorrowing(task) {
 			preemption.RequestLease(now, task)
 			transaction.Tasks = append(transaction.Tasks, p.postponeWindowForSave(now, old, task)...)
 		}
@@ -61,7 +61,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork && !isAhead {
 		return commit.EmptyResult
 	}
-	if lifecycle.ComputeUncoveredWork(task) > 0 && mayExtendReservation(task) {
+	if lifecycle.ComputeUncoveredWork(task) > 0 && mayExtendReservation(task) && !ledger.IsBorrowing(task) {
 		// Preemption reads the whole cell, so it is left to the task's retry, behind which no exit waits.
 		p.continueTask(now, task, preemption.LevelNone)
 	}

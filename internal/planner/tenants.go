@@ -162,7 +162,7 @@ func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
 
 // getUsage returns what the task counts against its tenant's share now. An instance without a reservation has only its footprint.
 func getUsage(task *ledgerpb.Task) timeline.Load {
-	if holdsReservation(task) {
+	if holdsReservation(task) || ledger.IsBorrowing(task) {
 		return getShareLoad(task.Spec)
 	}
 	if !ledger.IsStarted(task) {

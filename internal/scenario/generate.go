@@ -95,14 +95,18 @@ type pendingEvent struct {
 	order int
 }
 
+func newEventMerger(yield func(Event) bool) *eventMerger {
+	return &eventMerger{yield: yield, pending: btree.NewBTreeG(func(a, b pendingEvent) bool {
+		aTime, bTime := a.event.getHeader().At, b.event.getHeader().At
+		return aTime < bTime || aTime == bTime && a.order < b.order
+	})}
+}
+
 // newScenario returns a scenario of the events that generate emits and
 // schedules, up to an end event at endSeconds.
 func newScenario(fleet Fleet, endSeconds float64, generate func(*eventMerger)) Scenario {
 	return Scenario{Fleet: fleet, Events: func(yield func(Event) bool) {
-		merger := &eventMerger{yield: yield, pending: btree.NewBTreeG(func(a, b pendingEvent) bool {
-			aTime, bTime := a.event.getHeader().At, b.event.getHeader().At
-			return aTime < bTime || aTime == bTime && a.order < b.order
-		})}
+		merger := newEventMerger(yield)
 		generate(merger)
 		merger.emit(&End{atTime(endSeconds)})
 	}}

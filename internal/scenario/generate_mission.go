@@ -94,6 +94,18 @@ func GenerateMission(options MissionOptions) (Scenario, error) {
 		fleet.Orbits.StartTime = model.eclipses.startTime
 	}
 	budgetWatts := integrateFleetBudget(model, ToDuration(endSeconds)) / endSeconds
+	// Runs that could not finish by the end are omitted, so the others arrive faster.
+	offeredWatts := options.OfferedLoad * budgetWatts
+	var emittedWork float64
+	newMissionWorkload(&options, offeredWatts).emitTasks(newEventMerger(func(event Event) bool {
+		if task, isTask := event.(*Submit); isTask {
+			emittedWork += task.GetWattSeconds()
+		}
+		return true
+	}))
+	if emittedWork > 0 {
+		offeredWatts *= min(4, offeredWatts*endSeconds/emittedWork)
+	}
 	return newScenario(fleet, endSeconds, func(merger *eventMerger) {
 		if options.hasDifficulty(difficultyLinks) {
 			options.scheduleLinks(merger)
@@ -101,7 +113,7 @@ func GenerateMission(options MissionOptions) (Scenario, error) {
 		if options.hasDifficulty(difficultyFailures) {
 			options.scheduleFailures(merger)
 		}
-		newMissionWorkload(&options, budgetWatts).emitTasks(merger)
+		newMissionWorkload(&options, offeredWatts).emitTasks(merger)
 	}), nil
 }
 

@@ -44,8 +44,8 @@ type missionWorkload struct {
 	tenants      Zipf
 }
 
-func newMissionWorkload(options *MissionOptions, budgetWatts float64) *missionWorkload {
-	return &missionWorkload{options, options.OfferedLoad * budgetWatts, newRandom(options.Seed, streamTasks), NewZipf(options.TenantCount, 1)}
+func newMissionWorkload(options *MissionOptions, offeredWatts float64) *missionWorkload {
+	return &missionWorkload{options, offeredWatts, newRandom(options.Seed, streamTasks), NewZipf(options.TenantCount, 1)}
 }
 
 // emitTasks yields the submissions as a Poisson process. The next is a pipeline whenever pipelines have less than their share of the work.

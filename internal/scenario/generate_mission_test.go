@@ -37,9 +37,9 @@ func TestMissionHasTheStatedMix(t *testing.T) {
 	}
 	slices.Sort(overestimates)
 	tooShortCount, _ := slices.BinarySearch(overestimates, 1)
-	// Runs that could not finish by the end are left out, which lowers the load and the scenes.
+	// Runs that could not finish by the end are left out, which lowers the scenes and the work in pipelines.
 	for name, figure := range map[string][3]float64{
-		"load":                {bound.Offered / bound.Budget, 0.95, 1.25},
+		"load":                {bound.Offered / bound.Budget, 1.15, 1.25},
 		"work in pipelines":   {pipelineWork / bound.Offered, 0.62, 0.72},
 		"median overestimate": {overestimates[len(overestimates)/2], 2.5, 3.6},
 		"share too short":     {float64(tooShortCount) / float64(len(overestimates)), 0.06, 0.14},

@@ -435,6 +435,7 @@ const (
 	ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION         ChangeKind = 2   // seconds of suspension
 	ChangeKind_CHANGE_KIND_LATER_START                ChangeKind = 420 // seconds until a start out of contact, which spare power may bring forward
 	ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL ChangeKind = 3   // seconds
+	ChangeKind_CHANGE_KIND_LEASED_POWER               ChangeKind = 461 // watts; the job runs without a reservation, on power that other jobs leave unused
 	ChangeKind_CHANGE_KIND_SHORTER_DURATION           ChangeKind = 460 // seconds; the declared duration would miss the deadline, and the predicted one meets it
 )
 
@@ -446,6 +447,7 @@ var (
 		2:   "CHANGE_KIND_PLANNED_SUSPENSION",
 		420: "CHANGE_KIND_LATER_START",
 		3:   "CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL",
+		461: "CHANGE_KIND_LEASED_POWER",
 		460: "CHANGE_KIND_SHORTER_DURATION",
 	}
 	ChangeKind_value = map[string]int32{
@@ -454,6 +456,7 @@ var (
 		"CHANGE_KIND_PLANNED_SUSPENSION":         2,
 		"CHANGE_KIND_LATER_START":                420,
 		"CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL": 3,
+		"CHANGE_KIND_LEASED_POWER":               461,
 		"CHANGE_KIND_SHORTER_DURATION":           460,
 	}
 )
@@ -2130,8 +2133,10 @@ type Task struct {
 	// can meet their deadlines. It is set only if that precedes its own deadline.
 	NeededBy     *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	RequeueCount uint32                 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
-	// The job has outlasted its duration, and reservation is a lease that any other task may shorten.
+	// The job has no reservation, and runs on what others leave unused. Any reservation may shorten its lease.
 	Leased bool `protobuf:"varint,93,opt,name=leased,proto3" json:"leased,omitempty"`
+	// The power profile of that lease.
+	Lease []*Segment `protobuf:"bytes,462,rep,name=lease,proto3" json:"lease,omitempty"`
 	// The devices of cell that the instance uses.
 	DeviceIndexes []uint32 `protobuf:"varint,520,rep,packed,name=device_indexes,json=deviceIndexes,proto3" json:"device_indexes,omitempty"`
 	// The dependencies without which the task runs, by its min_succeeded_fraction. The list is complete once it no longer waits for any.
@@ -2431,6 +2436,13 @@ func (x *Task) GetLeased() bool {
 	return false
 }
 
+func (x *Task) GetLease() []*Segment {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 func (x *Task) GetDeviceIndexes() []uint32 {
 	if x != nil {
 		return x.DeviceIndexes
@@ -2620,7 +2632,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xa0\x0f\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xca\x0f\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2667,7 +2679,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdict\x127\n" +
 	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
 	"\rrequeue_count\x18Q \x01(\rR\frequeueCount\x12\x16\n" +
-	"\x06leased\x18] \x01(\bR\x06leased\x12&\n" +
+	"\x06leased\x18] \x01(\bR\x06leased\x12(\n" +
+	"\x05lease\x18\xce\x03 \x03(\v2\x11.umbra.v1.SegmentR\x05lease\x12&\n" +
 	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexes\x120\n" +
 	"\x13failed_dependencies\x18\x89\x04 \x03(\tR\x12failedDependencies\x12/\n" +
 	"\bdispatch\x18\xa4\x03 \x01(\v2\x12.umbra.v1.DispatchR\bdispatchB\f\n" +
@@ -2742,14 +2755,15 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\rRESOURCE_TIME\x10\x06\x12\x16\n" +
 	"\x12RESOURCE_JOB_SLOTS\x10\a\x12\x13\n" +
 	"\x0fRESOURCE_ENERGY\x10\b\x12\x15\n" +
-	"\x10RESOURCE_DEVICES\x10\x88\x04*\xd9\x01\n" +
+	"\x10RESOURCE_DEVICES\x10\x88\x04*\xf8\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CHANGE_KIND_REDUCED_POWER\x10\x01\x12\"\n" +
 	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12\x1c\n" +
 	"\x17CHANGE_KIND_LATER_START\x10\xa4\x03\x12*\n" +
-	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03\x12!\n" +
+	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03\x12\x1d\n" +
+	"\x18CHANGE_KIND_LEASED_POWER\x10\xcd\x03\x12!\n" +
 	"\x1cCHANGE_KIND_SHORTER_DURATION\x10\xcc\x03*\x8b\x01\n" +
 	"\x0eCheckpointMode\x12\x1f\n" +
 	"\x1bCHECKPOINT_MODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -2868,12 +2882,13 @@ var file_umbra_v1_task_proto_depIdxs = []int32{
 	23, // 59: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
 	13, // 60: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
 	31, // 61: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	12, // 62: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	19, // 62: umbra.v1.Task.lease:type_name -> umbra.v1.Segment
+	12, // 63: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }

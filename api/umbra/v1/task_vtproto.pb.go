@@ -1587,6 +1587,20 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.Lease) > 0 {
+		for iNdEx := len(m.Lease) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lease[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1c
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.MeasuredEnergyWattHours != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MeasuredEnergyWattHours))))
@@ -2697,6 +2711,12 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.MeasuredEnergyWattHours != 0 {
 		n += 10
+	}
+	if len(m.Lease) > 0 {
+		for _, e := range m.Lease {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.DeviceIndexes) > 0 {
 		l = 0
@@ -7928,6 +7948,40 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.MeasuredEnergyWattHours = float64(math.Float64frombits(v))
+		case 462:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lease = append(m.Lease, &Segment{})
+			if err := m.Lease[len(m.Lease)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 520:
 			if wireType == 0 {
 				var v uint32

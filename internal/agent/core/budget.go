@@ -98,6 +98,7 @@ func (c *Cell) updateDemand(j *job) {
 }
 
 func (c *Cell) setDemand(j *job, demand load) {
+	demand = c.setEntitlement(j, demand)
 	if demand.power == 0 && j.demand.power > 0 {
 		c.recordDrain(j)
 	}
@@ -217,7 +218,7 @@ func (c *Cell) grantPower(j *job, granted load) {
 		j.progressAt = max(j.progressAt, c.now+firstProgressDelay)
 	}
 	if ledger.NeedsObject(j.origin.Spec) {
-		c.effects.SetPowerShare(j.id, float64(granted.power)/float64(j.origin.Spec.Power))
+		c.setDriverPower(j)
 	}
 	if isSuspension && j.phase == phaseRunning && !j.isPausedForMove() {
 		j.isSuspended = true

@@ -84,6 +84,7 @@ type Cell struct {
 
 	budget        budget
 	backfill      backfill
+	lending       lending
 	stored        storedSchedule
 	handoffs      handoffs
 	sensor        sensorStatus
@@ -268,6 +269,7 @@ func (c *Cell) Advance(now int64) {
 		}
 	}
 	c.beginNextCopy()
+	c.updateLending()
 	backfillAt := c.advanceBackfill()
 	c.enforceLimits()
 	for _, j := range c.visitedJobs {

@@ -97,6 +97,7 @@ type instance struct {
 	lastReplicationTime int64
 
 	unpacking unpackingRequest
+	loan      loan
 	onboard   onboardPoints
 
 	commit *commit
@@ -148,6 +149,9 @@ func (c *Cell) isCurrent(j *job) bool { return c.isOwner(j) && j.task.Epoch == j
 func (j *job) getWorkRate() int64 {
 	if j.isWaiting || j.hasEnded {
 		return 0
+	}
+	if j.isCapped() {
+		return computeWorkRate(j.origin.GetSpec(), j.loan.entitled.power)
 	}
 	return computeWorkRate(j.origin.GetSpec(), j.granted.power)
 }
@@ -212,6 +216,7 @@ func (c *Cell) advanceJob(j *job) {
 	c.isCopyQueueStale = c.isCopyQueueStale || wasSending && !j.commit.isPeriodicTransfer()
 	j.isWaiting = j.lastRequestID > j.answeredRequestID
 	c.confirmStop(j)
+	c.advanceLoan(j)
 	c.updateDemand(j)
 }
 
@@ -227,6 +232,7 @@ func (c *Cell) removeInstance(j *job) {
 	}
 	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !c.hasCommittedResult(j)
 	j.phase = phaseAbsent
+	c.setLessee(j, false)
 	c.setDemand(j, load{})
 	c.grantPower(j, load{})
 	c.cancelOperation(j)

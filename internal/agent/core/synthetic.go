@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -44,4 +45,18 @@ func measureSyntheticUsage(spec *ledgerpb.Spec, workDone int64) *ledgerpb.Usage 
 		return &ledgerpb.Usage{Energy: timeline.MulDiv(workDone, actualPower, spec.Power)}
 	}
 	return nil
+}
+
+// meterSyntheticJob sets the need of a running synthetic job once it has worked for syntheticMeterTime. Its draw is constant, so it needs no margin.
+func (c *Cell) meterSyntheticJob(j *job) {
+	const syntheticMeterTime = 250
+	spec := j.task.Spec
+	if spec.SyntheticUsage.GetPower() == 0 || j.loan.neededPower != 0 {
+		return
+	}
+	if missingWork := ledger.GetResumePoint(j.origin).GetWorkDone() + spec.Power*syntheticMeterTime - j.workDone; missingWork <= 0 {
+		j.setNeededPower(spec.SyntheticUsage.Power)
+	} else if len(ledger.GetProfile(j.task)) > 0 {
+		j.wakeBy(max(c.now, ledger.GetProfile(j.task)[0].Start-c.clockOffset) + syntheticMeterTime)
+	}
 }

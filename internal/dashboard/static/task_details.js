@@ -131,7 +131,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Deadline: formatTime(spec.deadline),
       Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt ?? task.dispatch?.start),
       Partner: task.dispatch?.partnerCell,
-      Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved
+      Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved && !task.lease
         ? "Not planned: part of its work has no reservation" : formatTime(task.finishedAt ?? outlook?.window?.end)),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
       "Moving to": task.move?.targetCell,
@@ -145,6 +145,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
     }),
     await loadLogs(viewer, task),
     task.reservation && [createElement("h3", {}, "Reserved power"), createStepChart("power", listProfileSteps(task.reservation))],
+    task.lease && [createElement("h3", {}, "Leased power"), createStepChart("power", listProfileSteps(task.lease))],
     createElement("h3", {}, "Decisions, newest first"),
     createHistory(task, decisions),
   ];

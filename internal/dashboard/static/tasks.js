@@ -36,7 +36,7 @@ export const needsApproval = (task) => task.state === "TASK_STATE_PENDING" && ta
 
 export const isStarted = (task) => LIVE_STATES.includes(task.state) && task.state !== "TASK_STATE_PENDING";
 
-function getGrantedWatts({ state, reservation = [] }) {
+function getGrantedWatts({ state, lease = [], reservation = lease }) {
   // A running job is within a segment, even if the estimate of the server's time is just before it.
   const hasBegun = ({ start }) => state === "TASK_STATE_RUNNING" || Date.parse(start) <= getServerTime();
   return reservation.find((segment) => hasBegun(segment) && getServerTime() < Date.parse(segment.end))?.powerWatts ?? 0;
@@ -51,7 +51,7 @@ export function describeGrant(task) {
   return isSlowed(task) ? `${formatWatts(getGrantedWatts(task))} of ${formatWatts(task.spec.powerWatts)}` : formatWatts(task.spec.powerWatts);
 }
 
-export function describeResumption({ state, reservation = [] }) {
+export function describeResumption({ state, lease = [], reservation = lease }) {
   if (state !== "TASK_STATE_SUSPENDED") return "";
   return formatDistance(reservation.find(({ start, powerWatts }) => powerWatts && Date.parse(start) > getServerTime())?.start) || "when a cell has the power";
 }

@@ -325,6 +325,8 @@ var _ driver.Metered = (*instance)(nil)
 
 func (i *instance) SetCoreLimit(coreCount float64) { i.sandbox.SetCoreLimit(coreCount) }
 
+func (i *instance) SetWatched(isWatched bool) { i.sandbox.SetWatched(isWatched) }
+
 func (i *instance) Halt() { i.sandbox.Halt() }
 
 func (i *instance) GetUsage() (usage driver.Usage, hasEnded bool) { return i.sandbox.GetUsage() }

@@ -22,7 +22,8 @@ import (
 const (
 	freezePollInterval = time.Millisecond
 	// usageInterval is the least time between two reports of the usage.
-	usageInterval = 400 * time.Millisecond
+	usageInterval        = 400 * time.Millisecond
+	watchedUsageInterval = throttlePeriod / 2
 	// noTimeout is the delay of a job for which only an event changes anything.
 	noTimeout time.Duration = math.MaxInt64
 
@@ -80,9 +81,9 @@ type job struct {
 	commandPID          int
 	reportedPauseNumber uint64
 	pendingRechecks     []recheck
-	// createdAt and reportedAt are values of readMonotonicClock.
-	createdAt, reportedAt time.Duration
-	reportedCPUTime       time.Duration
+	// createdAt, reportedAt and sampledAt are values of readMonotonicClock.
+	createdAt, reportedAt, sampledAt time.Duration
+	reportedCPUTime                  time.Duration
 	// isReportDue is set from a directive, or from the use of CPU time, until a report that shows none.
 	isReportDue bool
 	// memoryKillCount is countMemoryKills at the start of the command.
@@ -203,17 +204,23 @@ func (j *job) reportUsage() time.Duration {
 	if !j.isReportDue || isRequested != isQuiescent {
 		return noTimeout
 	}
-	if delay := max(j.createdAt, j.reportedAt) + usageInterval - readMonotonicClock(); delay > usageInterval/8 {
+	interval := usageInterval
+	if j.directive.IsWatched {
+		interval = watchedUsageInterval
+	}
+	if delay := max(j.createdAt, j.reportedAt) + interval - readMonotonicClock(); delay > interval/8 {
 		return delay
 	}
 	previousTime := j.reportedCPUTime
 	usage := j.measureUsage()
-	j.isReportDue = usage.CPUTime != previousTime
+	isIdle := usage.CPUTime == previousTime
+	j.isReportDue = !isIdle || j.directive.IsWatched
 	j.sendEvent(event{Usage: usage, IsIdle: !j.isReportDue})
-	if !isRequested && j.engine == nil {
-		j.freezer.sampler.sampleThreads(j.tree, j.supervisor.countJobs(), !j.isReportDue)
+	if !isRequested && j.engine == nil && (!j.directive.IsWatched || j.reportedAt >= j.sampledAt+usageInterval) {
+		j.sampledAt = j.reportedAt
+		j.freezer.sampler.sampleThreads(j.tree, j.supervisor.countJobs(), isIdle)
 	}
-	return usageInterval
+	return interval
 }
 
 func (j *job) superviseJob() Exit {

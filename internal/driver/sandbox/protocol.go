@@ -165,6 +165,8 @@ type directive struct {
 	IsHalted bool
 	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
 	CoreLimit float64
+	// IsWatched has the usage reported every watchedUsageInterval, whether or not the job runs.
+	IsWatched bool
 	// Lease stops the job when it expires.
 	Lease lease
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.

@@ -242,6 +242,11 @@ func (s *Sandbox) SetCoreLimit(coreCount float64) {
 	s.updateDirective(func() { s.directive.CoreLimit = coreCount })
 }
 
+// SetWatched has the usage measured twice in each period of the core limit. It does not block.
+func (s *Sandbox) SetWatched(isWatched bool) {
+	s.updateDirective(func() { s.directive.IsWatched = isWatched })
+}
+
 // GetUsage returns the last measurement, which is at most maxUsageAge old, and whether
 // the sandbox has ended. It does not block.
 func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {

@@ -26,3 +26,11 @@ func TestCrosslinkLimitsTheCopiesOfAnArtifact(t *testing.T) {
 		expectNear(t, "goodput with "+crosslink, report.Goodput, expected)
 	}
 }
+
+func TestBorrowerFinishesBehindASlowLink(t *testing.T) {
+	report := evaluateLines(t, oneCell, `{"at":0,"type":"link","link":"ground","round_trip_seconds":1.4}`,
+		formatSubmit(1, "owner", `"power_watts":1000,"actual_power_watts":400,"duration_seconds":900,"deadline_seconds":990`),
+		formatSubmit(9, "borrower", `"power_watts":500,"duration_seconds":10,"actual_duration_seconds":20,"deadline_seconds":100`),
+		`{"at":1000,"type":"end"}`)
+	expectNear(t, "started underdeclared jobs that finished", report.FinishedUnderdeclared.Share*float64(report.FinishedUnderdeclared.Count), 1)
+}

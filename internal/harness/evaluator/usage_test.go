@@ -89,3 +89,11 @@ func TestOverrunDoesNotMoveBetweenFullCells(t *testing.T) {
 		t.Errorf("goodput = %v with %v moves a task, expected 1 with at most 1", report.Goodput, report.MovesPerTask)
 	}
 }
+
+func TestLentPowerFinishesWorkThatReservationsCannot(t *testing.T) {
+	lines := []string{oneCell}
+	for index := range 8 {
+		lines = append(lines, formatSubmit(0, fmt.Sprint(index), `"power_watts":200,"actual_power_watts":100,"duration_seconds":90,"deadline_seconds":100`))
+	}
+	expectNear(t, "goodput", evaluateLines(t, append(lines, `{"at":100,"type":"end"}`)...).Goodput, 1)
+}

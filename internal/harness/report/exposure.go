@@ -43,7 +43,7 @@ func (c *exposureCounts) observeTask(task *history.Task, run *history.Run) {
 		if index+1 < len(task.Revisions) {
 			current.End = min(current.End, task.Revisions[index+1].Time)
 		}
-		gain := sumSegmentWork(revision.Reservation, current) * 1000 / float64(request.Power)
+		gain := sumSegmentWork(revision.GetProfile(), current) * 1000 / float64(request.Power)
 		if seconds := (current.End - max(current.Start, run.End.Time/2)).Seconds(); seconds > 0 {
 			meanProgress := progress + gain*(1-seconds/2/(current.End-current.Start).Seconds())
 			integrate := func(isSafe func(holder string) bool) float64 {

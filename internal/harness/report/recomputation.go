@@ -98,7 +98,7 @@ func isKilledBy(task *history.Task, revision *history.Revision, fault history.Fa
 // sumReservedWork returns the watt-seconds of during, by the reservation that was current at each time before the last revision.
 func sumReservedWork(revisions []*history.Revision, during history.Interval) (wattSeconds float64) {
 	for index, revision := range revisions[:len(revisions)-1] {
-		wattSeconds += sumSegmentWork(revision.Reservation, history.Interval{Start: max(revision.Time, during.Start), End: min(revisions[index+1].Time, during.End)})
+		wattSeconds += sumSegmentWork(revision.GetProfile(), history.Interval{Start: max(revision.Time, during.Start), End: min(revisions[index+1].Time, during.End)})
 	}
 	return wattSeconds
 }

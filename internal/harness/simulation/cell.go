@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -111,7 +112,8 @@ func (c *cell) checkTrueLimit() {
 	if !c.fleet.mayTimeBeWrong() && c.acknowledgedSequence == c.publishedSequence && c.fleet.Now()-c.limitChangedAt >= decisionTimeout {
 		now := c.fleet.getTrueTime()
 		trueRecord := &ledgerpb.Cell{Name: c.name, Limits: []*ledgerpb.LimitStep{c.getLimitStep(now, c.limitPercent)}}
-		if err := checkBudgetAt(trueRecord, c.shard.listSegments(c.name), now.UnixMilli()); err != nil {
+		reserved, needed := c.shard.listSegments(c.name)
+		if err := errors.Join(checkBudgetAt(trueRecord, reserved, now.UnixMilli()), checkBudgetAt(trueRecord, needed, now.UnixMilli())); err != nil {
 			c.shard.cluster.Failf("P2: %v", err)
 		}
 	}

@@ -135,6 +135,7 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	if w.DrawPercent(30) {
 		w.addProgram(spec)
 	}
+	addTrueUse(spec)
 	return spec
 }
 

@@ -20,6 +20,7 @@ type job struct {
 	resumePoint   jobState
 	stagedOutputs []*umbrav1.Output
 	share         float64
+	powerCap      int64
 	// advancedAt is the time up to which rewrittenShare is counted.
 	advancedAt time.Duration
 	// hasRun is set if the job has had power since its last capture.
@@ -56,6 +57,7 @@ func (a *agent) runPrograms() {
 			continue
 		}
 		job.runTime += time.Duration(job.share * float64(programInterval))
+		a.meterProgram(job)
 		if job.isSignalled {
 			job.poweredGraceTime += programInterval
 		}

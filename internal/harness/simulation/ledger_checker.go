@@ -462,7 +462,13 @@ func (l *ledgerChecker) findOvercommitment(cell *ledgerpb.Cell) error {
 
 // findOvercommitmentBefore is findOvercommitment for the times before end.
 func (l *ledgerChecker) findOvercommitmentBefore(cell *ledgerpb.Cell, end int64) error {
-	segments, times := l.listSegments(cell.Name), []int64{l.time}
+	reserved, needed := l.listSegments(cell.Name)
+	return cmp.Or(l.findExcessBefore(cell, reserved, end), l.findExcessBefore(cell, needed, end))
+}
+
+// findExcessBefore returns an error if segments exceed the cell's limits before end.
+func (l *ledgerChecker) findExcessBefore(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, end int64) error {
+	times := []int64{l.time}
 	for _, segment := range segments {
 		times = append(times, max(l.time, segment.Start))
 	}
@@ -478,17 +484,18 @@ func (l *ledgerChecker) findOvercommitmentBefore(cell *ledgerpb.Cell, end int64)
 	return nil
 }
 
-// listSegments returns every reservation on the named cell, in no particular order.
-func (l *ledgerChecker) listSegments(cellName string) (segments []*ledgerpb.Segment) {
+// listSegments returns every reservation on the named cell, and what the jobs need of those and of their leases, in no particular order.
+func (l *ledgerChecker) listSegments(cellName string) (reserved, needed []*ledgerpb.Segment) {
 	for _, task := range l.liveTasks {
 		if task.Cell == cellName {
-			segments = slices.Concat(segments, task.Reservation, task.Lease.GetSegments())
+			reserved, needed = append(reserved, task.Reservation...), append(needed, listNeededSegments(task)...)
 		}
 		if move := task.Move; move.GetTarget() == cellName {
-			segments = append(append(segments, move.Reservation...), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
+			incoming := append(slices.Clip(move.Reservation), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
+			reserved, needed = append(reserved, incoming...), append(needed, incoming...)
 		}
 	}
-	return segments
+	return reserved, needed
 }
 
 func checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) error {

@@ -119,7 +119,7 @@ func TestEvictionWorkload(t *testing.T) {
 
 func TestContentionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadContention, 60), "evictions", "preemptions", "stop signals", "quotas set", "maintenance windows", "drains",
-		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked")
+		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

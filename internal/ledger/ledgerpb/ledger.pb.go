@@ -1850,7 +1850,9 @@ type Task struct {
 	MeasuredStateBytes int64 `protobuf:"varint,220,opt,name=measured_state_bytes,json=measuredStateBytes,proto3" json:"measured_state_bytes,omitempty"`
 	// Nil if the task is planned from its declaration. Read it with ledger.GetExpectedDuration and the like.
 	Prediction *Prediction `protobuf:"bytes,460,opt,name=prediction,proto3" json:"prediction,omitempty"`
-	Verdict    *Verdict    `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The cap that the instance needs by its agent's measurements, or 0 for spec.power. Leases may use the rest of its profile. Read it with ledger.GetNeededLoad.
+	NeededPower int64    `protobuf:"varint,461,opt,name=needed_power,json=neededPower,proto3" json:"needed_power,omitempty"`
+	Verdict     *Verdict `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
 	NeededBy int64 `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	// What the other stages of its pipeline imply for a task that has not started.
@@ -2170,6 +2172,13 @@ func (x *Task) GetPrediction() *Prediction {
 		return x.Prediction
 	}
 	return nil
+}
+
+func (x *Task) GetNeededPower() int64 {
+	if x != nil {
+		return x.NeededPower
+	}
+	return 0
 }
 
 func (x *Task) GetVerdict() *Verdict {
@@ -5324,7 +5333,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x89\x12\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xad\x12\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -5373,7 +5382,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x14measured_state_bytes\x18\xdc\x01 \x01(\x03R\x12measuredStateBytes\x129\n" +
 	"\n" +
 	"prediction\x18\xcc\x03 \x01(\v2\x18.umbra.ledger.PredictionR\n" +
-	"prediction\x12/\n" +
+	"prediction\x12\"\n" +
+	"\fneeded_power\x18\xcd\x03 \x01(\x03R\vneededPower\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
 	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12C\n" +
 	"\x0epipeline_state\x18\xb8\x03 \x01(\x0e2\x1b.umbra.ledger.PipelineStateR\rpipelineState\x12#\n" +

@@ -1480,6 +1480,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.NeededPower != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededPower))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Prediction != nil {
 		size, err := m.Prediction.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5228,6 +5235,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.Prediction != nil {
 		l = m.Prediction.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeededPower != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededPower))
 	}
 	if m.DeviceMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeviceMask))
@@ -11468,6 +11478,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededPower", wireType)
+			}
+			m.NeededPower = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededPower |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 520:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceMask", wireType)

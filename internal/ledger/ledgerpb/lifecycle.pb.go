@@ -418,7 +418,9 @@ type Lease struct {
 	// The task's deadline, or the earlier time from which reservations need the tenant's quota.
 	ExpiresAt int64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The instance has run only since granted_at.
-	IsInitial     bool `protobuf:"varint,4,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	IsInitial bool `protobuf:"varint,4,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	// The job is within its planned duration, and has the lease in place of a reservation. Its segments cover its work, and may have gaps.
+	IsBorrowed    bool `protobuf:"varint,460,opt,name=is_borrowed,json=isBorrowed,proto3" json:"is_borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Lease) GetIsInitial() bool {
 	return false
 }
 
+func (x *Lease) GetIsBorrowed() bool {
+	if x != nil {
+		return x.IsBorrowed
+	}
+	return false
+}
+
 var File_ledger_ledgerpb_lifecycle_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_lifecycle_proto_rawDesc = "" +
@@ -501,7 +510,7 @@ const file_ledger_ledgerpb_lifecycle_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12.\n" +
 	"\bresource\x18\a \x01(\x0e2\x12.umbra.v1.ResourceR\bresource\x12\x1c\n" +
 	"\trequested\x18\b \x01(\x03R\trequested\x12\x1c\n" +
-	"\tavailable\x18\t \x01(\x03R\tavailable\"\x97\x01\n" +
+	"\tavailable\x18\t \x01(\x03R\tavailable\"\xb9\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bsegments\x18\x01 \x03(\v2\x15.umbra.ledger.SegmentR\bsegments\x12\x1d\n" +
 	"\n" +
@@ -509,7 +518,9 @@ const file_ledger_ledgerpb_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x04 \x01(\bR\tisInitial*\xa3\x01\n" +
+	"is_initial\x18\x04 \x01(\bR\tisInitial\x12 \n" +
+	"\vis_borrowed\x18\xcc\x03 \x01(\bR\n" +
+	"isBorrowed*\xa3\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x12\n" +

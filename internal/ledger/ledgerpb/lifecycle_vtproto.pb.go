@@ -185,6 +185,18 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBorrowed {
+		i--
+		if m.IsBorrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsInitial {
 		i--
 		if m.IsInitial {
@@ -299,6 +311,9 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.IsInitial {
 		n += 2
+	}
+	if m.IsBorrowed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -775,6 +790,26 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInitial = bool(v != 0)
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBorrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBorrowed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -194,6 +194,7 @@ type Report struct {
 	//	*Report_Disk
 	//	*Report_Unpacking
 	//	*Report_StateSize
+	//	*Report_Draw
 	//	*Report_Overhead
 	//	*Report_RestoreWait
 	//	*Report_MoveProgress
@@ -349,6 +350,15 @@ func (x *Report) GetStateSize() *StateSizeReport {
 	return nil
 }
 
+func (x *Report) GetDraw() *DrawReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Draw); ok {
+			return x.Draw
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetOverhead() *OverheadReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_Overhead); ok {
@@ -460,6 +470,10 @@ type Report_StateSize struct {
 	StateSize *StateSizeReport `protobuf:"bytes,220,opt,name=state_size,json=stateSize,proto3,oneof"`
 }
 
+type Report_Draw struct {
+	Draw *DrawReport `protobuf:"bytes,460,opt,name=draw,proto3,oneof"`
+}
+
 type Report_Overhead struct {
 	Overhead *OverheadReport `protobuf:"bytes,221,opt,name=overhead,proto3,oneof"`
 }
@@ -509,6 +523,8 @@ func (*Report_Disk) isReport_Kind() {}
 func (*Report_Unpacking) isReport_Kind() {}
 
 func (*Report_StateSize) isReport_Kind() {}
+
+func (*Report_Draw) isReport_Kind() {}
 
 func (*Report_Overhead) isReport_Kind() {}
 
@@ -2436,6 +2452,59 @@ func (x *ListedVersion) GetLastProducerId() uint64 {
 	return 0
 }
 
+// DrawReport replaces Task.needed_power.
+type DrawReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	NeededPower   int64                  `protobuf:"varint,2,opt,name=needed_power,json=neededPower,proto3" json:"needed_power,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawReport) Reset() {
+	*x = DrawReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawReport) ProtoMessage() {}
+
+func (x *DrawReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawReport.ProtoReflect.Descriptor instead.
+func (*DrawReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DrawReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *DrawReport) GetNeededPower() int64 {
+	if x != nil {
+		return x.NeededPower
+	}
+	return 0
+}
+
 var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
@@ -2451,7 +2520,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf1\b\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2467,7 +2536,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x12>\n" +
 	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12?\n" +
 	"\n" +
-	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12;\n" +
+	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12/\n" +
+	"\x04draw\x18\xcc\x03 \x01(\v2\x18.umbra.ledger.DrawReportH\x00R\x04draw\x12;\n" +
 	"\boverhead\x18\xdd\x01 \x01(\v2\x1c.umbra.ledger.OverheadReportH\x00R\boverhead\x12D\n" +
 	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
@@ -2632,7 +2702,11 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"checkpoint\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12/\n" +
 	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholders\x12(\n" +
-	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerIdB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerId\"c\n" +
+	"\n" +
+	"DrawReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
+	"\fneeded_power\x18\x02 \x01(\x03R\vneededPowerB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_report_proto_rawDescOnce sync.Once
@@ -2646,7 +2720,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -2678,22 +2752,23 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*StoredExit)(nil),           // 27: umbra.ledger.StoredExit
 	(*ListedVersions)(nil),       // 28: umbra.ledger.ListedVersions
 	(*ListedVersion)(nil),        // 29: umbra.ledger.ListedVersion
-	(*Agent)(nil),                // 30: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 31: umbra.ledger.MissingResultReport
-	(*Task)(nil),                 // 32: umbra.ledger.Task
-	(*Checkpoint)(nil),           // 33: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 34: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 35: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 36: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 37: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 38: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 39: umbra.ledger.Amendment
-	(*Content)(nil),              // 40: umbra.ledger.Content
-	(*Decision)(nil),             // 41: umbra.ledger.Decision
-	(*Replica)(nil),              // 42: umbra.ledger.Replica
+	(*DrawReport)(nil),           // 30: umbra.ledger.DrawReport
+	(*Agent)(nil),                // 31: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 32: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 33: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 34: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 35: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 36: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 37: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 38: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 39: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 40: umbra.ledger.Amendment
+	(*Content)(nil),              // 41: umbra.ledger.Content
+	(*Decision)(nil),             // 42: umbra.ledger.Decision
+	(*Replica)(nil),              // 43: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	30, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	31, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	16, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
 	14, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
@@ -2707,63 +2782,65 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	9,  // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
 	10, // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
 	11, // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	12, // 14: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	8,  // 15: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	18, // 16: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	6,  // 17: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	31, // 18: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	7,  // 19: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	4,  // 20: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
-	1,  // 21: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
-	16, // 22: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 23: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
-	16, // 24: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	32, // 25: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	16, // 26: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	17, // 27: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	1,  // 28: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 29: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 30: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 31: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 32: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 33: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 34: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	33, // 35: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	15, // 36: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	34, // 37: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 38: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	33, // 39: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	15, // 40: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	35, // 41: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	34, // 42: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	16, // 43: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 44: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	1,  // 45: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 46: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	26, // 47: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	36, // 48: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	24, // 49: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	37, // 50: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	23, // 51: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	38, // 52: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	39, // 53: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	26, // 54: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	40, // 55: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	39, // 56: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	41, // 57: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	24, // 58: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	33, // 59: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // 60: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	29, // 61: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	38, // 62: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	33, // 63: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // 64: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	42, // 65: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	30, // 14: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
+	12, // 15: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	8,  // 16: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	18, // 17: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	6,  // 18: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	32, // 19: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	7,  // 20: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	4,  // 21: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	1,  // 22: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	16, // 23: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 24: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	16, // 25: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	33, // 26: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	16, // 27: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	17, // 28: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	1,  // 29: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 30: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 31: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 32: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 33: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 34: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 35: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	34, // 36: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	15, // 37: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	35, // 38: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 39: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	34, // 40: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	15, // 41: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	36, // 42: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	35, // 43: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	16, // 44: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 45: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	1,  // 46: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 47: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	26, // 48: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	37, // 49: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	24, // 50: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 51: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	23, // 52: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	39, // 53: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	40, // 54: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	26, // 55: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	41, // 56: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	40, // 57: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	42, // 58: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	24, // 59: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	34, // 60: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // 61: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	29, // 62: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	39, // 63: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	34, // 64: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	27, // 65: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	43, // 66: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	1,  // 67: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2785,6 +2862,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Disk)(nil),
 		(*Report_Unpacking)(nil),
 		(*Report_StateSize)(nil),
+		(*Report_Draw)(nil),
 		(*Report_Overhead)(nil),
 		(*Report_RestoreWait)(nil),
 		(*Report_MoveProgress)(nil),
@@ -2799,7 +2877,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

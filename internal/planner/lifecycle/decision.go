@@ -67,7 +67,7 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 	start := ledger.GetProfile(task)[0].Start
 	decision.WindowStart = start
 	decision.WindowEnd = GetReservationEnd(task)
-	decision.WindowReserved = true
+	decision.WindowReserved = !ledger.IsBorrowing(task)
 	decision.Changes = listChanges(now, task)
 	if !ledger.IsStarted(task) && start > task.Spec.EarliestStart {
 		return
@@ -121,6 +121,9 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	}
 	if suspendedTime > 0 {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: suspendedTime})
+	}
+	if ledger.IsBorrowing(task) {
+		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER, Requested: spec.Power})
 	}
 	if initial := task.Prediction.GetInitialDuration(); initial != 0 && max(task.SubmittedAt, spec.EarliestStart)+spec.Duration > spec.Deadline {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION, Requested: spec.Duration, Granted: initial})

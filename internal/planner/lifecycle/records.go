@@ -29,7 +29,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.Reservation = task.Reservation
 	next.WorkDone = task.WorkDone
 	next.WorkTime = task.WorkTime
-	next.ExtraWork, next.Prediction = task.ExtraWork, task.Prediction
+	next.ExtraWork, next.Prediction, next.NeededPower = task.ExtraWork, task.Prediction, task.NeededPower
 	next.CheckpointInterval, next.Checkpoint = task.CheckpointInterval, task.Checkpoint
 	next.Move = task.Move
 	next.MoveCount = task.MoveCount

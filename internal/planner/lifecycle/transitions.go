@@ -22,11 +22,19 @@ func ReplaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
 		segments[0].Start = running.Start
 	}
 	if lease := task.Lease; lease != nil {
-		task.Lease = &ledgerpb.Lease{Segments: segments, GrantedAt: lease.GrantedAt, ExpiresAt: lease.ExpiresAt, IsInitial: lease.IsInitial}
-		GrantLeasedWork(task)
+		task.Lease = &ledgerpb.Lease{Segments: segments, GrantedAt: lease.GrantedAt, ExpiresAt: lease.ExpiresAt, IsInitial: lease.IsInitial, IsBorrowed: lease.IsBorrowed}
+		if !lease.IsBorrowed {
+			GrantLeasedWork(task)
+		}
 	} else {
 		task.Reservation = segments
 	}
+}
+
+// EndLease leaves task, a new record with a lease, without a profile from now on.
+func EndLease(now int64, task *ledgerpb.Task) {
+	ReplaceProfile(now, task, nil)
+	task.Lease = nil
 }
 
 // GrantLeasedWork sets the total work of task, a new record with a lease, to what the job has done at the end of that lease.
@@ -75,7 +83,7 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 func FenceInstance(now int64, task *ledgerpb.Task) {
 	RewindProgress(now, task)
 	task.Epoch = ledger.GetSuccessorEpoch(task)
-	task.Phase, task.Move, task.Lease = ledger.PhaseActive, nil, nil
+	task.Phase, task.Move, task.Lease, task.NeededPower = ledger.PhaseActive, nil, nil, 0
 }
 
 // RecordJobEnd moves task, a new record of a started task, to PHASE_EXITED, and ends its move, its eviction, its lease and its deferral.
@@ -142,7 +150,7 @@ func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
 	task.Cell, task.StorageCells = "", nil
 	task.StartedAt, task.FinishedAt = 0, 0
 	task.NeededBy, task.EstimatedDuration, task.PipelineState = 0, 0, 0
-	task.ExitCode, task.Failure = nil, ""
+	task.ExitCode, task.Failure, task.NeededPower = nil, "", 0
 	task.FailedAttempts, task.Restart = 0, nil
 	if content := task.Checkpoint.GetContent(); ledger.HasData(content) && len(content.StateTree) == 0 {
 		// An earlier release gave a result without a state the work of its attempt.

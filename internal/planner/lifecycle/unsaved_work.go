@@ -44,9 +44,9 @@ func GetGracePeriod(now int64, task *ledgerpb.Task) int64 {
 	return task.Spec.StopGracePeriod
 }
 
-// computeNeededWork is ComputeRemainingWork, but at most MinOverrunStep for a job on a lease, which may exit at any time.
+// computeNeededWork is ComputeRemainingWork, but at most MinOverrunStep for an overrunning job on a lease, which may exit at any time.
 func computeNeededWork(now int64, task *ledgerpb.Task) int64 {
-	if task.Lease != nil {
+	if task.Lease != nil && !ledger.IsBorrowing(task) {
 		return min(ComputeRemainingWork(now, task), task.Spec.Power*MinOverrunStep)
 	}
 	return ComputeRemainingWork(now, task)

@@ -39,7 +39,7 @@ func (r *reconciliation) allotPower(o *occupant) {
 	task := o.task
 	end := min(o.releaseAt, task.Lease.ExpiresAt)
 	demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
-	defer func() { r.budget.AddProfile(o.profile) }()
+	defer r.addLease(o)
 	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, task.Lease.Segments, r.now), end) {
 		steps := r.budget.Steps(requested.Start)
 		for index := 0; index < len(steps) && steps[index].Start < requested.End; index++ {
@@ -48,7 +48,7 @@ func (r *reconciliation) allotPower(o *occupant) {
 			if index+1 < len(steps) {
 				grant.End = min(grant.End, steps[index+1].Start)
 			}
-			if shortfall := grant.Load.FindShortfall(free); shortfall.IsFound() {
+			if shortfall := ledger.GetNeededLoad(task, grant.Load).FindShortfall(free); shortfall.IsFound() {
 				o.powerClaim = newClaim(r.findPowerCause(grant.Start), 0, shortfall)
 				power := min(grant.Load.Power, free.Power)
 				if demand.Load.Heat > 0 {

@@ -111,7 +111,9 @@ func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Tra
 	for index := range r.occupants {
 		o := &r.occupants[index]
 		r.allotFootprint(o)
-		if o.task.Lease != nil {
+		if ledger.IsBorrowing(o.task) {
+			r.allotBorrowedPower(o)
+		} else if o.task.Lease != nil {
 			r.allotPower(o)
 		}
 	}
@@ -173,6 +175,9 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 	name := r.cell.Name
 	if task.Spec.Resources != nil && (task.Lease == nil || task.Cell != name) {
 		r.devices.AddTask(task, ledger.GetDeviceMask(task, name))
+	}
+	if ledger.IsLending(task) && task.Lease == nil && task.Cell == name {
+		ledger.AddLeasedLoad(&r.budget, task, 1)
 	}
 	if ledger.IsRevocable(task) && task.Cell == name {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
@@ -260,6 +265,9 @@ func (o *occupant) reviseTask(now int64, old, task *ledgerpb.Task) bool {
 		task.Eviction = o.footprintClaim.newEviction(o.releaseAt, true)
 	} else if ledger.HasScheduledEviction(task) {
 		task.Eviction = GetClaim(task).newEviction(now, false)
+	}
+	if ledger.IsBorrowing(task) {
+		return o.reviseBorrowedLease(now, old, task) || isChanged
 	}
 	return task.Lease != nil && o.reviseLease(now, old, task) || isChanged
 }

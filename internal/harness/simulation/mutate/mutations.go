@@ -18,6 +18,7 @@ type edit struct{ path, old, new string }
 func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return append(listSyncMutations(), []mutation{
+		{name: "lending", edits: []edit{{"ledger/lending.go", "load = load.Minus(granted)", "load = granted.Times(-1)"}}},
 		{name: "device-isolation", edits: []edit{{"ledger/devices.go", "u.thousandths == 0 || u.tenant == task.Tenant &&", "true ||"}}},
 		{name: "retry-exit-codes", edits: []edit{{"planner/retries.go", "len(exitCodes) == 0 ||", "true ||"}}},
 		{name: "failure-tolerance", edits: []edit{{"planner/dependency/decisions.go", "len(failedIDs) > maxCount {", "len(failedIDs) > maxCount && maxCount == 0 {"}}},

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// An instance lends the part of its profile that exceeds its needed power. That is a negative load in the lease layer, so it
+// serves only leases. The ledger's figures are a plan: the agent alone knows the present draw, and takes power from the leases first.
+
+// IsBorrowing reports whether the task has a lease although it is entitled to a reservation.
+func IsBorrowing(task *ledgerpb.Task) bool { return task.GetLease().GetIsBorrowed() }
+
+// MayLend reports whether a cap can take back what the job leaves unused. No cap reclaims a device's power in time.
+func MayLend(spec *ledgerpb.Spec) bool { return spec.Resources == nil }
+
+// GetNeededLoad returns the part of granted, a load of the task's profile, that its job needs.
+func GetNeededLoad(task *ledgerpb.Task, granted timeline.Load) timeline.Load {
+	if task.NeededPower == 0 || granted.Power <= task.NeededPower {
+		return granted
+	}
+	return timeline.Load{Power: task.NeededPower, Heat: timeline.DivideUp(granted.Heat*task.NeededPower, granted.Power)}
+}
+
+// IsLending reports whether the task, which may be nil, has an instance that needs less than it declares.
+func IsLending(task *ledgerpb.Task) bool { return IsStarted(task) && task.NeededPower != 0 }
+
+// AddLeasedLoad adds to budget, multiplied by sign, the power and heat that task has in its cell's lease
+// layer: what it needs of its lease, or the negative of what it does not need of its reservation.
+func AddLeasedLoad(budget *timeline.Timeline, task *ledgerpb.Task, sign int64) {
+	for _, segment := range GetProfile(task) {
+		granted := timeline.Load{Power: segment.Power, Heat: segment.Heat}
+		load := GetNeededLoad(task, granted)
+		if task.Lease == nil {
+			load = load.Minus(granted)
+		}
+		budget.Add(segment.Start, segment.End, load.Times(sign))
+	}
+}
+
+// HasLenders reports whether IsLending holds for a task of the cell.
+func (c *Cell) HasLenders() bool { return c.leases.lenderCount > 0 }
+
+// GetSpareLoad returns what a new lease could have at time.
+func (c *Cell) GetSpareLoad(time int64) timeline.Load {
+	free := c.Timeline.At(time).Free()
+	if c.leases.budget == nil {
+		return free
+	}
+	return free.Minus(c.leases.budget.At(time).Reserved)
+}
+
+// CopySpareBudget sets budget to the reservations and the lease layer from now on, in which a new lease must fit.
+func (c *Cell) CopySpareBudget(budget *timeline.Timeline, now int64) {
+	budget.CopyFrom(&c.Timeline, now)
+	for grant := range c.leases.listGrants(now) {
+		budget.AddGrant(grant)
+	}
+}

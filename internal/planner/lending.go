@@ -1,0 +1,207 @@
+package planner
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A waiting task may borrow: it starts on a lease of the power that other jobs have and do not need. Reservations that become
+// free go to the borrowers first. So on a full cell every job begins as a borrower and ends as an owner, and no exit disturbs a lease.
+// A borrower is never a waiter: preemption.ReconcileCell keeps its lease covering, or ends it.
+
+// lendingProbeCount is how many cells a task asks for a lease. The cells offer what becomes spare later.
+const lendingProbeCount = 4
+
+// recordDraw commits what an instance needs of its power.
+func (p *Planner) recordDraw(now int64, cellName string, report *ledgerpb.DrawReport) *ledgerpb.Result {
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	task := lifecycle.CopyTask(old)
+	if task.NeededPower = max(0, report.NeededPower); task.NeededPower >= task.Spec.Power || !ledger.MayLend(task.Spec) {
+		task.NeededPower = 0
+	}
+	if task.NeededPower == old.NeededPower || ledger.HasJobExited(old) {
+		return commit.EmptyResult
+	}
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// mayBorrow reports whether a pending task can do without a reservation: it needs no guarantee, and loses nothing by a suspension.
+func (p *Planner) mayBorrow(now int64, task *ledgerpb.Task, owner *tenant) bool {
+	spec := task.Spec
+	if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || spec.ForbidSuspension || spec.StopSignal != "" || spec.Resources != nil ||
+		spec.EarliestStart > now || ledger.IsOverrunning(task) {
+		return false
+	}
+	// The quota of its own window counts too, which errs on the safe side.
+	_, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), owner.promotedQuota.Plus(owner.getLeasedQuota()))
+	return !isExceeded
+}
+
+// fitNewLease returns a lease on cell that begins now and covers a pending task. It is valid until the next fit.
+func (p *Planner) fitNewLease(now int64, task *ledgerpb.Task, cell *cellEntry) ([]timeline.Grant, bool) {
+	if !cell.HasLenders() || !getMinLoad(task.Spec).FitsIn(cell.GetSpareLoad(now).Max(timeline.Load{})) || p.fleet.isHeldFromTask(now, task, cell) {
+		return nil, false
+	}
+	if _, isBlocked := p.checkHost(task, cell); isBlocked {
+		return nil, false
+	}
+	p.committer.AddCost(1)
+	demand, budget := p.newCellDemand(now, task, cell), &p.scratch.budget
+	demand.LatestStart = demand.Start
+	if ledger.HasAdvanceReservation(task) {
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(task)-minSpeedup)
+	}
+	cell.CopySpareBudget(budget, now)
+	ledger.AddReservations(budget, task, cell.name, -1)
+	profile, found := preemption.FitLease(budget, task, demand, p.scratch.profile)
+	// A reservation would evict the borrower for its footprint, so that must leave room for another of its size.
+	if p.scratch.profile = profile; !found || !demand.Footprint.Times(2).FitsIn(cell.GetVacancy().Max(timeline.Load{})) {
+		return nil, false
+	}
+	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))
+	return profile, !isOccupied
+}
+
+// nominateLease proposes a lease for a pending task that no cell can reserve for now. Its cell is nil if there is none.
+func (p *Planner) nominateLease(now int64, task *ledgerpb.Task, owner *tenant, preferredCells []string) (nominee nomination) {
+	if p.fleet.lenderCount == 0 || !p.mayBorrow(now, task, owner) {
+		return nominee
+	}
+	tryCell := func(cell *cellEntry) bool {
+		if profile, found := p.fitNewLease(now, task, cell); found {
+			nominee = nomination{cell: cell, profile: profile, isBorrowed: true, cause: p.findBlockingCause(now, task, cell, false)}
+		}
+		return nominee.cell != nil
+	}
+	for _, name := range preferredCells {
+		if cell := p.fleet.cells.Get(name); cell != nil && isOnAllowedPlatform(cell.Record, task.Spec) && tryCell(cell) {
+			return nominee
+		}
+	}
+	p.fleet.sampleCells(now, task, lendingProbeCount, false, tryCell)
+	return nominee
+}
+
+// convertToLease turns the reservation of task, a new record that has just got its instance, into a lease.
+func convertToLease(now int64, task *ledgerpb.Task) {
+	task.Lease, task.Reservation = &ledgerpb.Lease{Segments: task.Reservation, GrantedAt: now, ExpiresAt: task.Spec.Deadline, IsBorrowed: true}, nil
+}
+
+// startBorrower starts a pending task on a lease of the cell, and reports whether it has.
+func (p *Planner) startBorrower(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
+	owner := p.getTenant(old.Tenant)
+	if _, isBlocked := p.checkPolicy(old, owner); isBlocked || ledger.IsStarted(old) || !p.mayBorrow(now, old, owner) {
+		return false
+	}
+	profile, found := p.fitNewLease(now, old, cell)
+	if !found {
+		return false
+	}
+	task := lifecycle.CopyTask(old)
+	p.applyNomination(now, task, &nomination{cell: cell, profile: profile, isBorrowed: true, cause: p.findBlockingCause(now, old, cell, false)})
+	return p.committer.CommitTasks(now, task) == nil
+}
+
+// listBorrowers yields the present records of the cell's borrowers that are free to change their profile, those with precedence first. The caller may commit.
+func (p *Planner) listBorrowers(cell *cellEntry, isSelected func(borrower) bool) iter.Seq[*ledgerpb.Task] {
+	return func(yield func(*ledgerpb.Task) bool) {
+		var selected []borrower
+		for _, entry := range cell.borrowers {
+			if isSelected(entry) {
+				selected = append(selected, entry)
+			}
+		}
+		slices.SortStableFunc(selected, func(a, b borrower) int {
+			return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.grantedAt, b.grantedAt))
+		})
+		for _, entry := range selected {
+			if !isSelected(entry) {
+				continue
+			}
+			task := p.state.Task(entry.id)
+			if ledger.IsBorrowing(task) && task.Phase == ledger.PhaseActive && task.Move == nil && !ledger.HasScheduledEviction(task) && !yield(task) {
+				return
+			}
+		}
+	}
+}
+
+// promoteBorrowers gives a reservation to each borrower of the cell that finishes no later by it.
+func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
+	free := cell.Timeline.At(now).Free()
+	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.power <= free.Power }) {
+		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
+			continue
+		}
+		task := lifecycle.CopyTask(old)
+		demand := p.newCellDemand(now, old, cell)
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(old)+minSpeedup)
+		// The lease's footprint is not in the cell's timeline.
+		demand.Footprint, demand.OccupiedFrom = ledger.GetInstanceFootprint(old.Spec), now
+		p.committer.AddCost(1)
+		profile, found := cell.Timeline.Fit(&demand, p.scratch.profile)
+		if p.scratch.profile = profile; !found {
+			continue
+		}
+		lifecycle.ReplaceProfile(now, task, profile)
+		task.Reservation, task.Lease = task.Lease.Segments, nil
+		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested(now, task, profile)))
+		_ = p.committer.CommitTasks(now, task)
+		free = cell.Timeline.At(now).Free()
+	}
+}
+
+// lendSpareLoad gives what is spare on the cell to its slowed borrowers, and then to waiters. It returns false if it has stopped at maxChangesPerPass.
+func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
+	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= cell.GetSpareLoad(now).Power }) {
+		demand, budget := preemption.NewLeaseDemand(now, old), &p.scratch.budget
+		demand.End = lifecycle.GetReservationEnd(old) - minSpeedup
+		cell.CopySpareBudget(budget, now)
+		ledger.AddLeasedLoad(budget, old, -1)
+		p.committer.AddCost(1)
+		profile, found := preemption.FitLease(budget, old, demand, p.scratch.profile)
+		if p.scratch.profile = profile; found {
+			task := lifecycle.CopyTask(old)
+			lifecycle.ReplaceProfile(now, task, profile)
+			_ = p.committer.CommitTasks(now, task)
+		}
+	}
+	return !cell.HasLenders() || p.runFill(fill{now: now, start: now, cell: cell, isLending: true})
+}
+
+// borrower holds enough for most visits of its cell to skip a borrowing task without reading its record.
+type borrower struct {
+	id                 uint64
+	power, neededPower int64
+	grantedAt          int64
+	priority           umbrav1.Priority
+	isSlowed           bool
+}
+
+// countLoan observes that task, an instance on cell, is added or removed, as sign is 1 or -1.
+func (f *fleet) countLoan(cell *cellEntry, task *ledgerpb.Task, sign int64) {
+	if ledger.IsLending(task) {
+		f.lenderCount += sign
+	}
+	if !ledger.IsBorrowing(task) {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(cell.borrowers, task.Id, func(entry borrower, id uint64) int { return cmp.Compare(entry.id, id) })
+	if sign < 0 {
+		cell.borrowers = slices.Delete(cell.borrowers, index, index+1)
+	} else {
+		cell.borrowers = slices.Insert(cell.borrowers, index, borrower{task.Id, task.Spec.Power, cmp.Or(task.NeededPower, task.Spec.MinPower), task.Lease.GrantedAt, task.Spec.Priority, isSlowed(task)})
+	}
+}

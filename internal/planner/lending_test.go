@@ -1,0 +1,104 @@
+package planner
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+func (s *testShard) reportNeed(requestID string, powerWatts int64) {
+	s.Helper()
+	task := s.tasks[requestID]
+	report := &pb.DrawReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}, NeededPower: powerWatts * watt}
+	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Draw{Draw: report}}}})
+	s.advance(100)
+}
+
+// newLendingShard returns a cell of 1,800 W on which "owner" reserves 1,500 W for ten minutes, and needs 600 W.
+func newLendingShard(t *testing.T) *testShard {
+	s := newTestShard(t, 1, 1)
+	s.submit("owner", 1500, 10*minute, 20*minute)
+	s.reportNeed("owner", 600)
+	return s
+}
+
+func (s *testShard) expectBorrowing(requestID string, expected bool) {
+	s.Helper()
+	task := s.tasks[requestID]
+	if actual := ledger.IsBorrowing(task) && ledger.FindSegment(task.Lease.Segments, s.now) != nil; actual != expected {
+		s.Fatalf("task %q runs on borrowed power = %t, expected %t: %v", requestID, actual, expected, task)
+	}
+}
+
+func TestTaskStartsOnLentPowerAndGetsTheNextReservation(t *testing.T) {
+	s := newLendingShard(t)
+	borrower := s.submit("borrower", 1000, 20*minute, 60*minute)
+	s.expectDecision("borrower", umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES, "INSUFFICIENT_POWER")
+	expectEqual(t, "lists the lease", hasChange(borrower, umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER), true)
+	expectEqual(t, "reserved power", s.state.Cell("p0-c0").Timeline.At(s.now).Reserved.Power, 1500*watt)
+	s.advance(10*minute + second)
+	s.expectDecision("borrower", umbrav1.Outcome_OUTCOME_ACCEPTED, "WITHIN_BUDGET")
+	expectEqual(t, "reserved power", s.state.Cell("p0-c0").Timeline.At(s.now).Reserved.Power, 1000*watt)
+	s.advance(10 * minute)
+	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestWaiterBorrowsWhatABorrowerLeavesUnused(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("first", 1000, minute, 60*minute)
+	s.submit("second", 700, minute, 60*minute)
+	s.expectBorrowing("second", false)
+	s.reportNeed("first", 400)
+	s.expectBorrowing("second", true)
+}
+
+func TestTaskThatNeedsAGuaranteeDoesNotBorrow(t *testing.T) {
+	for name, option := range map[string]specOption{"critical": asCritical, "no suspension": withoutSuspension} {
+		s := newLendingShard(t)
+		expectEqual(t, name+" has a lease", s.submit("task", 1000, minute, 60*minute, option).Lease != nil, false)
+	}
+}
+
+func TestBorrowerStaysWithinThePowerQuota(t *testing.T) {
+	s := newLendingShard(t)
+	s.setQuota(&pb.Quota{Tenant: "a", RunningPower: 700 * watt})
+	s.submitMany("a/task", 2, 400, minute, 60*minute)
+	s.expectBorrowing("a/task0", true)
+	s.expectBorrowing("a/task1", false)
+}
+
+func TestBorrowerYieldsAndStillFinishes(t *testing.T) {
+	for name, takePower := range map[string]func(*testShard){
+		"the owner jumps": func(s *testShard) { s.reportNeed("owner", 1500) },
+		"a cut":           func(s *testShard) { s.publish("p0-c0", 1700) },
+		"a reservation":   func(s *testShard) { s.submit("critical", 300, minute, 2*minute, asCritical) },
+	} {
+		for _, timeout := range []int64{14 * minute, 60 * minute} {
+			t.Run(name, func(t *testing.T) {
+				s := newLendingShard(t)
+				s.submit("borrower", 1000, 2*minute, timeout)
+				s.advance(minute)
+				ownerEnd := lifecycle.GetReservationEnd(s.tasks["owner"])
+				takePower(s)
+				s.expectBorrowing("borrower", false)
+				expectEqual(t, "version of the borrower's decision", s.tasks["borrower"].Decision.Version > 1, true)
+				expectEqual(t, "end of the owner", lifecycle.GetReservationEnd(s.tasks["owner"]), ownerEnd)
+				s.advance(11 * minute)
+				s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+				expectEqual(t, "instances of the borrower", s.tasks["borrower"].Epoch, 1)
+			})
+		}
+	}
+}
+
+func TestBorrowerThatOverrunsKeepsItsPower(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("borrower", 1000, 10*second, 5*minute, mayOverrun)
+	s.advanceEndless("borrower", minute)
+	task := s.tasks["borrower"]
+	expectEqual(t, "is overrunning", ledger.IsOverrunning(task) && !ledger.IsBorrowing(task), true)
+	expectEqual(t, "seconds of run time", ledger.EstimateWorkDone(task, s.now)/task.Spec.Power/second, 60)
+}

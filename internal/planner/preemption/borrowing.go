@@ -1,0 +1,96 @@
+package preemption
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// FitLease returns a profile for demand, which is that of task at its declared power, in which budget has only what the job needs. It may reuse buffer.
+func FitLease(budget *timeline.Timeline, task *ledgerpb.Task, demand timeline.Demand, buffer []timeline.Grant) ([]timeline.Grant, bool) {
+	declared, needed := demand.Load, ledger.GetNeededLoad(task, demand.Load)
+	if needed != declared {
+		demand.Load, demand.MinPower, demand.Work = needed, needed.Power, timeline.DivideUp(demand.Work, declared.Power)*needed.Power
+	}
+	profile, found := budget.Fit(&demand, buffer)
+	for index := 0; found && needed != declared && index < len(profile); index++ {
+		profile[index].Load = declared
+	}
+	return profile, found && len(profile) <= maxLeaseSegments
+}
+
+// NewLeaseDemand returns the demand of the work that a borrowing instance has left. Its padding covers the delay with which a slow link delivers the lease.
+func NewLeaseDemand(now int64, task *ledgerpb.Task) timeline.Demand {
+	spec := task.Spec
+	start := max(now, spec.EarliestStart)
+	runTime := timeline.DivideUp(lifecycle.ComputeRemainingWork(now, task), spec.Power) + max(0, task.WorkTime-start) + lifecycle.ProfilePadding
+	slack := max(0, spec.Deadline-start-runTime)
+	return timeline.Demand{
+		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: spec.Power * (runTime + min(slack/4, maxReportDelay)),
+		Start: start, LatestStart: timeline.Forever, End: min(spec.Deadline-min(slack/2, lifecycle.RejectionMargin), task.Lease.ExpiresAt), MinRun: min(runTime, lifecycle.MinOverrunStep),
+	}
+}
+
+// allotBorrowedPower sets the profile of a borrowing occupant: its present one if that still fits and covers its work, or else another, or none.
+func (r *reconciliation) allotBorrowedPower(o *occupant) {
+	task := o.task
+	end := min(o.releaseAt, task.Lease.ExpiresAt)
+	o.profile = lifecycle.AppendGrants(nil, task.Lease.Segments, r.now)
+	for _, grant := range o.profile {
+		grant.Load = ledger.GetNeededLoad(task, grant.Load)
+		if shortfall, time := r.budget.FindShortfall(grant); shortfall.IsFound() {
+			o.powerClaim = newClaim(r.findPowerCause(time), 0, shortfall)
+			break
+		}
+	}
+	switch {
+	case lifecycle.GetReservationEnd(task) <= end:
+	case end == o.releaseAt:
+		o.powerClaim = o.footprintClaim
+	default:
+		o.powerClaim = newClaim(CauseQuota, 0, timeline.Shortfall{Resource: timeline.Power, Requested: task.Spec.Power})
+	}
+	if o.powerClaim != (Claim{}) || lifecycle.ComputeUncoveredWork(task) > 0 {
+		demand := NewLeaseDemand(r.now, task)
+		demand.End = min(demand.End, end)
+		var found bool
+		if o.profile, found = FitLease(&r.budget, task, demand, o.profile); !found {
+			o.profile, o.powerClaim = nil, cmp.Or(o.powerClaim, Claim{Cause: CauseExpiry, Report: lifecycle.FindShortfall(&r.budget, r.now, task)})
+		}
+	}
+	if len(o.profile) > 0 && task.Move == nil {
+		o.releaseAt = timeline.Forever // The job is planned to exit before any window needs its footprint.
+	}
+	r.addLease(o)
+}
+
+// addLease takes what the occupant needs of its profile from the budget.
+func (r *reconciliation) addLease(o *occupant) {
+	for _, grant := range o.profile {
+		grant.Load = ledger.GetNeededLoad(o.task, grant.Load)
+		r.budget.AddGrant(grant)
+	}
+}
+
+// reviseBorrowedLease is reviseLease for a borrowing occupant. One without a profile loses its lease, and competes for a reservation with its own rank.
+func (o *occupant) reviseBorrowedLease(now int64, old, task *ledgerpb.Task) bool {
+	if slices.Equal(o.profile, lifecycle.AppendGrants(nil, task.Lease.Segments, now)) && o.powerClaim == (Claim{}) {
+		return false
+	}
+	if len(o.profile) == 0 {
+		lifecycle.EndLease(now, task)
+		task.Decision = old.GetDecision()
+		WithdrawPower(now, task, o.powerClaim)
+		return true
+	}
+	lifecycle.ReplaceProfile(now, task, o.profile)
+	if o.powerClaim != (Claim{}) {
+		task.Decision = old.GetDecision()
+		lifecycle.DecideTask(now, task, o.powerClaim.Report)
+	}
+	return true
+}

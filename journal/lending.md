@@ -1,0 +1,46 @@
+# Lending unused power
+
+**Problem.** Jobs that draw 35% to 75% of their declared power filled every cell's reservations, and 41% to 46% of the budget was reserved and never drawn.
+`generate wave --false-power` on 24 cells reached 0.57 in the evaluator, where true declarations reach 0.94.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Reserve the predicted draw in place of the declared one | Not built. A job that jumps would have to preempt reservations, and a job without a history gains nothing. |
+| Give every job a future window, and let the agent backfill | Not built. Each borrower would hold a window within its slack, so tight deadlines bound the gain. |
+| The agent alone arbitrates, and the ledger only counts | Not built. A starved job would show as running, and forecasts would not bind leases. |
+| Lent power is a negative load in the lease layer (chosen) | 0.885 on that wave, and 0.904 with jobs a quarter as long |
+
+Three choices made the last one work.
+
+- **Borrowers lend too.** With one level, a mean draw of 55% gives at most 0.55 + 0.45 x 0.55 = 0.80. So a lease counts with its job's need, like a reservation.
+- **A freed reservation goes to a borrower.** A new owner counts with its whole declaration until it is measured, which would suspend a lease after every exit. A promotion changes no draw.
+- **A borrower is never a waiter.** The reconciliation of its cell fits its lease again, or ends it. Without a lease it is an ordinary suspended job, so moves, preemption and quotas needed no new case.
+
+The agent needed no second mechanism either: it lowers each demand to the job's need, and the shedding of a cut divides the rest, leases last.
+
+**Wrong guess: a borrower should keep slack for a reservation.** Ending leases before half of the slack was gone gave 0.884 with 99.6% of the accepted tasks finished, and before
+a fifth 0.872 with 98.5%. Using all of it gave 0.897 with 99.9%: a lease that ends early turns into preemption. A lease now keeps 3 s.
+
+The simulation found one bug, in 500 seeds: a lease that was extended into a window was evicted without a scheduled eviction, because windows after its old end had been skipped.
+
+## Programs
+
+A program's need is its peak over windows of 100 ms, plus 15%. The sandbox lets a job use 95% of its cap, so a steady job draws 87% of the cap, and one that draws 91% gets everything back. Programs therefore
+fill at most 87% of a cell, where the evaluator's constant draws need no margin. The floor of a third keeps a fleet of sleeping jobs from being started without bound.
+
+## Overruns
+
+A job that needs more than it declared lost its power to the next waiter as soon as its reservation ended. The share of such started jobs that finished, and the goodput:
+
+| Precedence of an overrun in a long backlog | Mission with only false run times, 6 cells | HPC2N from line 30,000 | HPC2N from line 60,000 |
+| --- | --- | --- | --- |
+| None | 0.38, 0.919 | 0.72, 0.882 | 0.62, 0.932 |
+| Over its own priority, to 4 times its duration (chosen) | 0.88, 0.958 | 0.91, 0.903 | 0.68, 0.921 |
+| Over every priority but critical | 0.90, 0.961 | 0.91, 0.903 | 0.68, 0.921 |
+| The same without a bound | 0.88, 0.959 | 0.91, 0.903 | 0.68, 0.921 |
+| The chosen one, and a job that is predicted to overrun is urgent earlier | 0.89, 0.959 | 0.94, 0.902 | 0.67, 0.927 |
+
+The first runs also showed an overrunning job without state moving between two cells every 15 ms, 6,800 times: it skipped the delay of a move, and accepted a window
+that a lease replaced on arrival. Both are now refused.
