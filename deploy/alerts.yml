@@ -65,7 +65,7 @@ groups:
           summary: "Shard {{ $labels.shard }} refuses requests as overload."
           runbook: docs/monitoring.md#umbraoverloaded
       - alert: UmbraCellsSilent
-        expr: sum(umbra_fleet_cells{state=~"lost|unreachable"}) > 0
+        expr: sum(umbra_fleet_cells{state=~"lost|unreachable"}) - sum(umbra_fleet_out_of_contact_cells) > 0
         for: 20m
         labels: {severity: warning}
         annotations:

@@ -21,6 +21,9 @@ tests:
       - {series: 'umbra_fleet_cells{shard="0", state="ready"}', values: 640x70}
       # A link outage of 15 minutes.
       - {series: 'umbra_fleet_cells{shard="0", state="unreachable"}', values: 16x15 0x55}
+      # A planned gap of an orbit.
+      - {series: 'umbra_fleet_cells{shard="1", state="unreachable"}', values: 16x70}
+      - {series: 'umbra_fleet_out_of_contact_cells{shard="1"}', values: 16x70}
       - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 0x70}
       - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 0x70}
       - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 5184000x70}
@@ -47,6 +50,7 @@ tests:
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.25"}', values: 0+1000x70}
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="+Inf"}', values: 0+1000x70}
       - {series: 'umbra_fleet_cells{shard="0", state="lost"}', values: 1x70}
+      - {series: 'umbra_fleet_out_of_contact_cells{shard="0"}', values: 0x70}
       - {series: 'umbra_fleet_cells{shard="0", state="quarantined"}', values: 1x70}
       - {series: 'umbra_fleet_duplicate_agent_cells{shard="0"}', values: 1x70}
       - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 16x70}

@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // RecoveryState is a replica's progress through the restart rule (see recovery.go).
 type RecoveryState uint8
@@ -61,6 +64,8 @@ type MemberStatus struct {
 	DiskHealthy   bool
 	// ClockStep is the member's wall clock minus its trusted time, or 0 if the two agree.
 	ClockStep time.Duration
+	// QuorumRoundTrip is the time in which a majority of the voters answers the member.
+	QuorumRoundTrip time.Duration
 }
 
 // Leader returns the known leader, or an empty string.
@@ -92,14 +97,33 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 	if name == n.name {
 		status.RecoveryState, status.LastIndex = n.recovery.state, n.last.Index
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
-		status.ClockStep = n.clock.step
+		status.ClockStep, status.QuorumRoundTrip = n.clock.step, n.computeQuorumRoundTrip()
 	} else if n.isReachable(peer) {
 		status.RecoveryState, status.LastIndex = peer.getRecoveryState(), peer.pong.GetLastIndex()
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
+		status.QuorumRoundTrip = time.Duration(peer.pong.GetQuorumRoundTripNanoseconds())
 	}
 	if status.RecoveryState == RecoveryActive && peer.pong.GetLoading() {
 		status.RecoveryState = RecoveryCatchingUp
 	}
 	return status
+}
+
+// computeQuorumRoundTrip returns MemberStatus.QuorumRoundTrip of this replica. It is electionTimeout without a reachable majority.
+func (n *Node) computeQuorumRoundTrip() time.Duration {
+	var buffer [8]time.Duration
+	voters, roundTrips := n.membership.GetVoters(), buffer[:0]
+	for _, name := range voters {
+		if name == n.name {
+			roundTrips = append(roundTrips, 0)
+		} else if peer := n.peers.getPeer(name); n.isReachable(peer) {
+			roundTrips = append(roundTrips, peer.roundTrip)
+		}
+	}
+	if len(roundTrips) < computeMajority(len(voters)) {
+		return electionTimeout
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[computeMajority(len(voters))-1]
 }

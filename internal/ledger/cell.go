@@ -117,6 +117,11 @@ func IsSchedulable(cell *ledgerpb.Cell) bool {
 	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !MustMoveJobs(cell)
 }
 
+// IsSchedulableAtContact reports whether the cell is schedulable, or silent in a planned gap and otherwise schedulable.
+func IsSchedulableAtContact(cell *ledgerpb.Cell) bool {
+	return IsSchedulable(cell) || cell.GetNextContactAt() != 0 && !MustMoveJobs(cell)
+}
+
 // GetPlatformLoad returns what the cell reserves before any job: its safety share and its agent's overhead.
 func GetPlatformLoad(cell *ledgerpb.Cell) timeline.Load {
 	return timeline.Load{

@@ -229,6 +229,11 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 	default:
 		start = p.fleet.findStart(&query, level)
 	}
+	if contactAt := p.findFirstContact(now, task.Spec); contactAt > start {
+		if start = contactAt; start > latest {
+			return Never
+		}
+	}
 	return estimate(max(start, getReadyTime(task)))
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -29,7 +30,7 @@ func (f *fleet) mayOfferPower(now, latest int64, spec *ledgerpb.Spec) bool {
 
 // mayOfferLoad reports whether the cell, if it were empty, could give a new task load at some time from now to latest.
 func (c *cellEntry) mayOfferLoad(now, latest int64, load timeline.Load) bool {
-	if (!c.isSchedulable || c.isCordoned) && !lifecycle.IsDrainedOnlyForMaintenance(c.Record, Never) {
+	if (!ledger.IsSchedulableAtContact(c.Record) || c.Record.NextContactAt > latest || c.isCordoned) && !lifecycle.IsDrainedOnlyForMaintenance(c.Record, Never) {
 		return false
 	}
 	for _, step := range c.Timeline.Steps(now) {

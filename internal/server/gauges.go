@@ -79,11 +79,14 @@ func collectOutcomes(writer gaugeWriter, outcomes *store.Outcomes) {
 func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	var stateCounts [umbrav1.CellState_CELL_STATE_CORDONED + 1]float64
 	var alarmCount, staleCount, sensorlessCount, duplicatedCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
-	var slowedCount, cellRiskWattHours, platformRiskWattHours float64
+	var outOfContactCount, slowedCount, cellRiskWattHours, platformRiskWattHours float64
 	if c.shards.QueryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: true}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
 			cell := convert.SummarizeCell(summary, shard, page, false)
 			stateCounts[cell.State]++
+			if summary.Record.NextContactAt > page.Time {
+				outOfContactCount, cell.MissingCopyCount = outOfContactCount+1, 0 // Its copies need no repair.
+			}
 			slowedCount += float64(cell.SlowedJobCount)
 			cellRiskWattHours += cell.CellRiskWattHours
 			platformRiskWattHours += cell.PlatformRiskWattHours
@@ -99,6 +102,7 @@ func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	for state := 1; state < len(stateCounts); state++ {
 		gauges.withLabel("state", formatLabel(umbrav1.CellState(state).String(), "CELL_STATE_")).write("umbra_fleet_cells", "Cells by state.", stateCounts[state])
 	}
+	gauges.write("umbra_fleet_out_of_contact_cells", "Unreachable cells that are in a planned gap with an end.", outOfContactCount)
 	gauges.write("umbra_fleet_safety_alarm_cells", "Cells with a limit below the safety share.", alarmCount)
 	gauges.write("umbra_fleet_stale_telemetry_cells", "Cells on the fallback limits.", staleCount)
 	gauges.write("umbra_fleet_sensor_lost_cells", "Cells whose agent has no sensor.", sensorlessCount)

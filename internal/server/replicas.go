@@ -26,8 +26,6 @@ const (
 	reconcileInterval = 200 * time.Millisecond
 	// membershipStepTimeout bounds one attempt. A learner goes on catching up between attempts.
 	membershipStepTimeout = 3 * time.Second
-	// leaderSettlingTime is for how long a preferred leader must be healthy before it gets the leadership back.
-	leaderSettlingTime = 5 * time.Second
 )
 
 // localReplicas are the replicas that this server runs.
@@ -74,8 +72,8 @@ type reconciler struct {
 	loops *sync.WaitGroup
 	// isBusy marks the shards that have a step in progress.
 	isBusy [directory.MaxShards]sync.Mutex
-	// preferredHealthySince is zero unless this server leads the shard in place of a healthy preferred leader.
-	preferredHealthySince [directory.MaxShards]time.Time
+	// leaderCandidates has zero values except for the shards that this server leads and should yield.
+	leaderCandidates [directory.MaxShards]leaderCandidate
 }
 
 func (r *reconciler) reconcileReplicas(ctx context.Context) {
@@ -112,7 +110,7 @@ func (r *reconciler) reconcileShard(ctx context.Context, shardID uint32) error {
 	}
 	switch {
 	case !groupStatus.Ready:
-		r.preferredHealthySince[shardID] = time.Time{}
+		r.leaderCandidates[shardID] = leaderCandidate{}
 		if slices.Contains(layout.Replicas, r.name) {
 			return nil
 		}
@@ -120,9 +118,9 @@ func (r *reconciler) reconcileShard(ctx context.Context, shardID uint32) error {
 	case !isConverged(groupStatus, layout):
 		return r.changeMembership(ctx, shardID, replica.Group())
 	case current.ShardCount > 1:
-		return r.yieldToPreferredLeader(ctx, shardID, replica.Group(), layout.Replicas[0])
+		return r.placeLeader(ctx, shardID, replica.Group(), layout.Replicas[0])
 	}
-	return nil
+	return r.placeLeader(ctx, shardID, replica.Group(), "")
 }
 
 // isConverged reports whether the group's voters are exactly the desired replicas.
@@ -174,22 +172,6 @@ func (r *reconciler) changeMembership(ctx context.Context, shardID uint32, group
 	if len(learners) == 0 && !slices.Contains(desired, r.name) {
 		// The next leader removes this replica.
 		return group.TransferLeadership(ctx, "")
-	}
-	return nil
-}
-
-// yieldToPreferredLeader spreads the leaders of many shards over the servers.
-func (r *reconciler) yieldToPreferredLeader(ctx context.Context, shardID uint32, group *consensus.Group, preferred string) error {
-	member, _ := findMember(group.Status(), preferred)
-	healthySince := &r.preferredHealthySince[shardID]
-	switch {
-	case preferred == r.name || member.RecoveryState != consensus.RecoveryActive || !member.DiskHealthy || !member.ClockTrusted:
-		*healthySince = time.Time{}
-	case healthySince.IsZero():
-		*healthySince = time.Now()
-	case time.Since(*healthySince) >= leaderSettlingTime:
-		*healthySince = time.Time{}
-		return group.TransferLeadership(ctx, preferred)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ type supplyChange struct{ time, watts int64 }
 // listSupplyChanges appends to changes when and by how many watts the limit that the cell, which may be nil, offers to new tasks changes.
 func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChange {
 	isInMaintenance := lifecycle.IsDrainedOnlyForMaintenance(cell, timeline.Forever)
-	if !isInMaintenance && (!ledger.IsSchedulable(cell) || cell.Cordoned) {
+	if !isInMaintenance && (!ledger.IsSchedulableAtContact(cell) || cell.Cordoned) {
 		return changes
 	}
 	var previous int64

@@ -63,3 +63,14 @@ func (m *Monitor) expectsContinuousContact(now int64, platform string) bool {
 	_, _, hasGap := m.state.GetNextGap(platform, now)
 	return !hasGap && !m.silences[platform].includesGap
 }
+
+// findNextContact returns Cell.NextContactAt for the cell, if it is unreachable. It stays while a contact is late, unless the cell alone is silent.
+func (m *Monitor) findNextContact(now int64, cell *ledger.Cell) int64 {
+	switch contactAt := m.state.GetNextContact(cell.Record.Platform, now); {
+	case contactAt == timeline.Forever || m.links[cell.Record.Platform].isReachable && !m.isOutOfContact(now, cell):
+		return 0
+	case contactAt > now:
+		return contactAt
+	}
+	return cell.Record.NextContactAt
+}

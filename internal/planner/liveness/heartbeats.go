@@ -101,7 +101,8 @@ func (m *Monitor) findReachability(now int64, cell *ledger.Cell) ledgerpb.Livene
 // checkLiveness commits the consequences of the cell's heartbeats, or of their absence.
 // It fences a cell that stays silent although its platform's link works.
 func (m *Monitor) checkLiveness(now int64, cell *ledger.Cell) {
-	if liveness := m.findReachability(now, cell); liveness != cell.Record.Liveness {
+	if liveness := m.findReachability(now, cell); liveness != cell.Record.Liveness ||
+		liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.findNextContact(now, cell) != cell.Record.NextContactAt {
 		m.commitLiveness(now, cell, liveness)
 	}
 	switch link := m.links[cell.Record.Platform]; {
@@ -122,7 +123,7 @@ func (m *Monitor) getCellTimeout() int64 {
 // transaction that fences its jobs.
 func (m *Monitor) commitLiveness(now int64, cell *ledger.Cell, liveness ledgerpb.Liveness) {
 	record := lifecycle.CopyCell(cell.Record)
-	record.Liveness = liveness
+	record.Liveness, record.NextContactAt = liveness, m.findNextContact(now, cell)
 	transaction := m.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if liveness == ledgerpb.Liveness_LIVENESS_LOST {

@@ -114,6 +114,9 @@ func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.
 func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	for _, cell := range transaction.Cells {
 		cell.AreCopiesExpired = cell.AreCopiesExpired && cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE
+		if cell.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE {
+			cell.NextContactAt = 0
+		}
 	}
 	for _, task := range transaction.Tasks {
 		task.FencedInstance = ledger.GetFencedInstance(task)

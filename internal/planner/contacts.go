@@ -1,0 +1,30 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// findFirstContact returns when the first platform that spec allows can next be given a task. That is now unless all are silent in planned gaps.
+func (p *Planner) findFirstContact(now int64, spec *ledgerpb.Spec) int64 {
+	if !p.state.HasLinkPlans() {
+		return now
+	}
+	first := int64(Never)
+	visit := func(platform string) (isInContact bool) {
+		if cells := p.replicas.ListCellsOn(platform); len(cells) > 0 && !cells[0].Record.Agent.GetIsGround() {
+			first = min(first, max(now, cells[0].Record.NextContactAt))
+		}
+		return first == now
+	}
+	for _, platform := range spec.Platforms {
+		if visit(platform) {
+			break
+		}
+	}
+	for _, platform := range p.replicas.ListPlatforms() {
+		if len(spec.Platforms) > 0 || visit(platform.Name) {
+			break
+		}
+	}
+	return first
+}
