@@ -139,6 +139,12 @@ func readMessage(path string, message *umbrav1.PublishTelemetryRequest) error {
 	if err := protojson.Unmarshal(content, message); err != nil {
 		return err
 	}
+	// The cells may be published apart.
+	for index, cell := range message.Cells {
+		if cell.RepeatsForecast && index > 0 && len(cell.Forecast) == 0 {
+			cell.Forecast, cell.RepeatsForecast = message.Cells[index-1].Forecast, false
+		}
+	}
 	return markFailedReadings(content, message.Cells)
 }
 
@@ -172,7 +178,7 @@ func needsRetry(err error) bool {
 // publishValidCells publishes cells as part of version. One invalid entry refuses a whole request, so it then tries each half.
 func publishValidCells(ctx context.Context, telemetry umbrav1.TelemetryServiceClient, version *umbrav1.PublishTelemetryRequest, cells []*umbrav1.CellTelemetry) error {
 	_, err := telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{
-		Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: cells,
+		Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: hardware.OmitRepeatedForecasts(cells),
 	})
 	if status.Code(err) != codes.InvalidArgument || len(cells) <= 1 {
 		return err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator/link"
@@ -95,6 +96,7 @@ func (s *Simulator) runPublishers(ctx context.Context) {
 // sendPublication makes one attempt. The request first crosses route, unless that is nil.
 func (s *Simulator) sendPublication(ctx context.Context, route *link.Route, request *umbrav1.PublishTelemetryRequest) error {
 	if route != nil {
+		request.Cells = hardware.OmitRepeatedForecasts(request.Cells)
 		if err := route.Outbound.TransmitOnContact(ctx, proto.Size(request)); err != nil {
 			return err
 		}

@@ -138,9 +138,11 @@ type CellTelemetry struct {
 	HeatLimitWatts  float64                `protobuf:"fixed64,4,opt,name=heat_limit_watts,json=heatLimitWatts,proto3" json:"heat_limit_watts,omitempty"`
 	// Expected limits, in ascending order of start. The observed limits hold
 	// until the first step, and the last step holds indefinitely.
-	Forecast         []*ForecastStep `protobuf:"bytes,5,rep,name=forecast,proto3" json:"forecast,omitempty"`
-	SafetyPowerWatts float64         `protobuf:"fixed64,6,opt,name=safety_power_watts,json=safetyPowerWatts,proto3" json:"safety_power_watts,omitempty"`
-	SafetyHeatWatts  float64         `protobuf:"fixed64,7,opt,name=safety_heat_watts,json=safetyHeatWatts,proto3" json:"safety_heat_watts,omitempty"`
+	Forecast []*ForecastStep `protobuf:"bytes,5,rep,name=forecast,proto3" json:"forecast,omitempty"`
+	// The forecast is that of the previous cell in the request, and this cell's own is empty.
+	RepeatsForecast  bool    `protobuf:"varint,400,opt,name=repeats_forecast,json=repeatsForecast,proto3" json:"repeats_forecast,omitempty"`
+	SafetyPowerWatts float64 `protobuf:"fixed64,6,opt,name=safety_power_watts,json=safetyPowerWatts,proto3" json:"safety_power_watts,omitempty"`
+	SafetyHeatWatts  float64 `protobuf:"fixed64,7,opt,name=safety_heat_watts,json=safetyHeatWatts,proto3" json:"safety_heat_watts,omitempty"`
 	// The limits under the best conditions. A task that exceeds them on every cell is rejected at once.
 	RatedPowerWatts float64 `protobuf:"fixed64,8,opt,name=rated_power_watts,json=ratedPowerWatts,proto3" json:"rated_power_watts,omitempty"`
 	RatedHeatWatts  float64 `protobuf:"fixed64,9,opt,name=rated_heat_watts,json=ratedHeatWatts,proto3" json:"rated_heat_watts,omitempty"`
@@ -218,6 +220,13 @@ func (x *CellTelemetry) GetForecast() []*ForecastStep {
 		return x.Forecast
 	}
 	return nil
+}
+
+func (x *CellTelemetry) GetRepeatsForecast() bool {
+	if x != nil {
+		return x.RepeatsForecast
+	}
+	return false
 }
 
 func (x *CellTelemetry) GetSafetyPowerWatts() float64 {
@@ -348,13 +357,14 @@ const file_umbra_v1_telemetry_proto_rawDesc = "" +
 	"\vvalid_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"validUntil\x12-\n" +
 	"\x05cells\x18\x04 \x03(\v2\x17.umbra.v1.CellTelemetryR\x05cells\"\x1a\n" +
-	"\x18PublishTelemetryResponse\"\x9f\x04\n" +
+	"\x18PublishTelemetryResponse\"\xcb\x04\n" +
 	"\rCellTelemetry\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12*\n" +
 	"\x11power_limit_watts\x18\x03 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +
 	"\x10heat_limit_watts\x18\x04 \x01(\x01R\x0eheatLimitWatts\x122\n" +
-	"\bforecast\x18\x05 \x03(\v2\x16.umbra.v1.ForecastStepR\bforecast\x12,\n" +
+	"\bforecast\x18\x05 \x03(\v2\x16.umbra.v1.ForecastStepR\bforecast\x12*\n" +
+	"\x10repeats_forecast\x18\x90\x03 \x01(\bR\x0frepeatsForecast\x12,\n" +
 	"\x12safety_power_watts\x18\x06 \x01(\x01R\x10safetyPowerWatts\x12*\n" +
 	"\x11safety_heat_watts\x18\a \x01(\x01R\x0fsafetyHeatWatts\x12*\n" +
 	"\x11rated_power_watts\x18\b \x01(\x01R\x0fratedPowerWatts\x12(\n" +

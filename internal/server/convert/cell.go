@@ -14,6 +14,7 @@ import (
 const (
 	maxPublishedCells         = 16384
 	maxForecastSteps          = 1024
+	maxRepeatedSteps          = 1 << 20
 	maxBackplaneBitsPerSecond = 1e13
 )
 
@@ -183,8 +184,17 @@ func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publi
 	}
 	publications := make([]*ledgerpb.Publication, len(request.Cells))
 	seen := make(map[string]bool, len(request.Cells))
+	var forecast []*umbrav1.ForecastStep
+	repeatedStepCount := 0
 	for index, cell := range request.Cells {
-		publication := c.convertPublication(cell)
+		if !cell.RepeatsForecast {
+			forecast = cell.Forecast
+		} else if index == 0 || len(cell.Forecast) > 0 {
+			c.Fail("repeats_forecast", "needs a previous cell, and an empty forecast")
+		} else if repeatedStepCount += len(forecast); repeatedStepCount > maxRepeatedSteps {
+			c.Fail("repeats_forecast", "takes the request beyond %d repeated steps", maxRepeatedSteps)
+		}
+		publication := c.convertPublication(cell, forecast)
 		if seen[cell.Cell] {
 			c.Fail("cell", "%q appears twice", cell.Cell)
 		}
@@ -199,7 +209,7 @@ func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publi
 	return publications, nil
 }
 
-func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publication {
+func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry, forecast []*umbrav1.ForecastStep) *ledgerpb.Publication {
 	c.CheckName("cell", cell.Cell)
 	c.CheckName("platform", cell.Platform)
 	telemetry := &ledgerpb.Telemetry{
@@ -214,7 +224,7 @@ func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publ
 		Degraded:                cell.Degraded,
 		InEclipse:               cell.InEclipse,
 	}
-	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry, Forecast: c.convertForecast(telemetry, cell.Forecast)}
+	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry, Forecast: c.convertForecast(telemetry, forecast)}
 }
 
 func describeEngine(engine *ledgerpb.Engine) string {
