@@ -28,3 +28,14 @@ func (p *Planner) findFirstContact(now int64, spec *ledgerpb.Spec) int64 {
 	}
 	return first
 }
+
+// observeExitDelays lets the margins sample an exit, unless a gap has held back its report, which no margin could cover.
+func (p *Planner) observeExitDelays(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+	switch cell := p.fleet.cells.Get(task.Cell); {
+	case cell.connectedAt > report.ExitedAt || cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED:
+	case p.liveness.HasSlowLink(task.Cell):
+		p.margins.ObserveExitOverSlowLink(now, task, report)
+	default:
+		p.margins.ObserveExit(now, task, report)
+	}
+}

@@ -186,3 +186,21 @@ func TestOnlySeriesOfUnplannedGapsYieldsEstimatedPlan(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingTaskIsExpectedAtNextContact(t *testing.T) {
+	d := newDataPlane(t, 2, 1)
+	spec := ledger.CopyMessage(d.state.Task(d.submit("p0-c0")).Spec)
+	contactAt := d.now + 30*minute
+	d.planGroundLink(0, 30*minute)
+	d.silencePlatform("p0")
+	d.advance(4 * second)
+
+	for name, deadline := range map[string]int64{"reachable": contactAt + 2*hour, "unreachable": contactAt + 50*minute} {
+		spec = ledger.CopyMessage(spec)
+		spec.Platforms, spec.Deadline = []string{"p0"}, deadline
+		decision := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: name, RequestId: name, Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task.Decision
+		if isReachable := name == "reachable"; decision.WindowUnlikely == isReachable || isReachable && decision.WindowStart != contactAt {
+			t.Errorf("decision for a deadline that is %s = %v, expected a start at %d only if it is reachable", name, decision, contactAt)
+		}
+	}
+}

@@ -127,7 +127,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal := p.replicas.AcceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
 		return commit.Refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
 	}
-	p.margins.ObserveExit(now, old, report)
+	p.observeExitDelays(now, old, report)
 	p.relocations.observeExit(now, old.Spec.Power)
 	lifecycle.FinishTask(now, task, status)
 	profiles.RecordJob(p.state, transaction, task)

@@ -14,6 +14,9 @@ const (
 	// maxDelaySample bounds what a report that an outage has held back adds to an estimate.
 	maxDelaySample  = 2_000
 	maxFinishMargin = 10_000
+	// maxSlowLinkStartDelay replaces it for a start over a slow link. The few starts that a change of relays
+	// delays get an extension, which costs less than padding every profile for them: journal/slow-ground-links.md.
+	maxSlowLinkStartDelay = 500
 	// These factors turn the 90th percentile of a delay into about its 99th.
 	paddingFactor      = 4
 	finishMarginFactor = 3
@@ -107,9 +110,18 @@ func (m *Margins) countTask(spec *ledgerpb.Spec, sign int32) {
 
 // ObserveExit samples the delays of a started task whose exit is being committed.
 func (m *Margins) ObserveExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+	m.sampleDelays(now, task, report, maxDelaySample)
+}
+
+// ObserveExitOverSlowLink is ObserveExit for a cell with a long round trip.
+func (m *Margins) ObserveExitOverSlowLink(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+	m.sampleDelays(now, task, report, maxSlowLinkStartDelay)
+}
+
+func (m *Margins) sampleDelays(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport, maxStartDelay int64) {
 	if report.ExitedAt > 0 {
 		m.exitDelays[lifecycle.GetDataClass(task.Spec)].addSample(now - report.ExitedAt)
-		m.startDelays[lifecycle.GetDataClass(task.Spec)].addSample((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
+		m.startDelays[lifecycle.GetDataClass(task.Spec)].addSample(min(maxStartDelay, (ledger.EstimateWorkDone(task, report.ExitedAt)-report.WorkDone)/task.Spec.Power))
 	}
 }
 

@@ -139,3 +139,8 @@ func (m *Monitor) getLastAcknowledgement(name string) int64 {
 	}
 	return m.GetLastHeartbeat(name)
 }
+
+// HasSlowLink reports whether the round trip of the named cell's ground link exceeds about 250 ms.
+func (m *Monitor) HasSlowLink(name string) bool {
+	return m.cellLinks[name].allowance > minStoredAllowance
+}
