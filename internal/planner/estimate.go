@@ -163,7 +163,7 @@ func (f *fleet) findStart(query *planQuery, level tier) int64 {
 	var buffer [4]*pool
 	w, pools := query.waiter, f.listPools(query.spec, buffer[:0])
 	for _, pool := range pools {
-		if start := pool.findPromptStart(query, level); start != Never {
+		if start := min(pool.findPromptStart(query, level), f.findContactStart(pool, query, level)); start != Never {
 			return start
 		}
 	}

@@ -3343,6 +3343,13 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextContactAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextContactAt))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AreCopiesExpired {
 		i--
 		if m.AreCopiesExpired {
@@ -5865,6 +5872,9 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.AreCopiesExpired {
 		n += 3
+	}
+	if m.NextContactAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextContactAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15530,6 +15540,25 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreCopiesExpired = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextContactAt", wireType)
+			}
+			m.NextContactAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextContactAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
