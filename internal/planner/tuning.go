@@ -157,6 +157,9 @@ const (
 const (
 	// maxPadding bounds the padding of an extension.
 	maxPadding = 5_000
+	// A job that a cut postpones gets minCutPadding, or its duration over cutPaddingDivisor up to maxPadding; see journal/scale-10x.md.
+	minCutPadding     = 300
+	cutPaddingDivisor = 1_000
 	// In a long backlog the finish margin is contendedStartMargin, or the duration over contendedStartDivisor if that is less.
 	contendedStartMargin  = 700
 	contendedStartDivisor = 32

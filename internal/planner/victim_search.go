@@ -126,6 +126,10 @@ func (h *planHost) ComputeFinishMargin(task *ledgerpb.Task) int64 {
 	return h.planner.margins.ComputeFinishMargin(task)
 }
 
+func (h *planHost) ComputeCutPadding(task *ledgerpb.Task) int64 {
+	return max(minCutPadding, h.planner.limitPadding(task, min(task.Spec.Duration/cutPaddingDivisor, maxPadding)))
+}
+
 func (h *planHost) ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank {
 	if h.preemptor == nil {
 		h.preemptor = h.planner.getTenant(incoming.Tenant)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -63,6 +64,9 @@ func (c *Core) enqueueCommand(queued *queuedCommand) bool {
 	if queued.class == classControl && len(queued.command.GetPublish().GetPublications()) > 0 {
 		return c.enqueuePublications(queued)
 	}
+	if c.cutStartTime != 0 && queued.command.GetReport().GetProgress() != nil {
+		queued.class = classLag
+	}
 	return c.queues[queued.class].push(queued)
 }
 
@@ -83,15 +87,19 @@ func (c *Core) hasCapacity(class commandClass) bool {
 
 func (c *Core) runQueues() error {
 	c.reportLeaderLag()
-	c.runPublications()
+	turnLength := c.runPublications()
+	cutAge, isCutInProgress := c.measureCut()
 	for class := range classCount {
-		if class == classReport {
-			if c.isCutInProgress() {
-				continue
-			}
+		timeSlice := limitsByClass[class].timeSlice
+		switch {
+		case class == classReport && isCutInProgress && cutAge < maxCutLead, class == classLag && isCutInProgress && cutAge < maxLagDelay:
+			continue
+		case class == classReport:
 			c.tickPlanner()
+		case class == classTenant && cutAge < maxSharedCutAge:
+			timeSlice = max(timeSlice, turnLength/tenantShareDivisor)
 		}
-		if err := c.runQueue(class); err != nil {
+		if err := c.runQueue(class, timeSlice); err != nil {
 			return err
 		}
 	}
@@ -117,13 +125,13 @@ func (c *Core) tickPlanner() {
 }
 
 // runQueue executes the class's commands for one time slice.
-func (c *Core) runQueue(class commandClass) error {
+func (c *Core) runQueue(class commandClass, timeSlice time.Duration) error {
 	queue := &c.queues[class]
 	if queue.length == 0 {
 		return nil
 	}
 	clock := c.log.Now()
-	sliceEnd := clock.Add(limitsByClass[class].timeSlice)
+	sliceEnd := clock.Add(timeSlice)
 	chunk := make([]*queuedCommand, 0, ledger.PrefetchCount)
 	for count := 0; count < maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count += len(chunk) {
 		now := max(clock.UnixMilli(), c.state.Time())
@@ -131,7 +139,7 @@ func (c *Core) runQueue(class commandClass) error {
 			c.refuseOverdue(class, now)
 			break
 		}
-		if class == classReport && c.shouldDelayReports(now) {
+		if (class == classReport || class == classLag) && c.shouldDelayReports(class, now) {
 			break
 		}
 		chunk = queue.popChunk(chunk[:0:limitsByClass[class].chunkSize], now)
@@ -150,9 +158,9 @@ func (c *Core) runQueue(class commandClass) error {
 }
 
 // shouldDelayReports lets the tenants' commands catch up first after a stall, because clients wait for those.
-func (c *Core) shouldDelayReports(now int64) bool {
+func (c *Core) shouldDelayReports(class commandClass, now int64) bool {
 	return c.queues[classTenant].computeWaitTime(now) >= minBacklogTime && c.hasCapacity(classTenant) &&
-		c.queues[classReport].computeWaitTime(now) < maxReportDelay
+		c.queues[class].computeWaitTime(now) < maxReportDelay
 }
 
 func (c *Core) countCapturedTasks() (taskCount int) {

@@ -21,6 +21,13 @@ const (
 	maxPreparedTasks = 4096
 	// maxCutLead is how long reports and the planner's own work may wait for publications, in milliseconds.
 	maxCutLead = 300
+	// maxLagDelay is the same for classLag.
+	maxLagDelay = 3_000
+	// For the first maxSharedCutAge milliseconds of a cut, the tenants' turn may last as long as that of the publications
+	// over tenantShareDivisor. A ramp, whose steps take a large shard a third of the time, then leaves no backlog of submissions.
+	maxSharedCutAge    = 1_000
+	tenantShareDivisor = 2
+	maxSharedSlice     = 10 * time.Millisecond
 )
 
 // enqueuePublications queues the publications of a command. It returns false if too many commands wait.
@@ -44,21 +51,25 @@ func (c *Core) enqueuePublications(queued *queuedCommand) bool {
 	return true
 }
 
-// runPublications plans publications for one turn.
-func (c *Core) runPublications() {
+// runPublications plans publications for one turn, and returns its length.
+func (c *Core) runPublications() time.Duration {
 	if c.publications.isEmpty() {
-		return
+		return 0
 	}
 	clock, timeSlice := c.log.Now(), minPublicationSlice
 	if c.cutStartTime != 0 {
 		timeSlice = min(max(publicationWeight*clock.Sub(c.publicationTurnEnd), minPublicationSlice), maxPublicationSlice)
+		if clock.UnixMilli() < c.cutStartTime+maxSharedCutAge {
+			timeSlice = min(timeSlice, maxSharedSlice)
+		}
 	}
-	sliceEnd := clock.Add(timeSlice)
+	turnStart, sliceEnd := clock, clock.Add(timeSlice)
 	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); {
 		count += c.runPublicationBatch(clock.UnixMilli())
 		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock
+	return clock.Sub(turnStart)
 }
 
 func (c *Core) canRunPublications() bool {
@@ -104,16 +115,16 @@ func (c *Core) runPublication(now int64, entry *queuedPublication, cut *planner.
 	}
 }
 
-// isCutInProgress reports whether due publications have outlasted their turn, for at most maxCutLead so far.
+// measureCut reports whether due publications have outlasted their turn, and for how many milliseconds.
 // A cut of many cells so commits before the progress reports and the re-placement that it causes.
-func (c *Core) isCutInProgress() bool {
-	if c.publications.isEmpty() || !c.publications.hasDuePublication(c.getTime()) {
-		c.cutStartTime = 0
-		return false
-	}
+func (c *Core) measureCut() (age int64, isInProgress bool) {
 	now := c.getTime()
+	if c.publications.isEmpty() || !c.publications.hasDuePublication(now) {
+		c.cutStartTime = 0
+		return 0, false
+	}
 	c.cutStartTime = cmp.Or(c.cutStartTime, now)
-	return now < c.cutStartTime+maxCutLead
+	return now - c.cutStartTime, true
 }
 
 // failPublications answers the waiting commands with ErrNotLeader.

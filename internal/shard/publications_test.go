@@ -2,9 +2,11 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -158,5 +160,52 @@ func TestReportsWaitForACutForABoundedTime(t *testing.T) {
 	f.step()
 	if reportCount := f.queues[classReport].length; reportCount != 0 || f.publications.isEmpty() {
 		t.Errorf("%d reports and %d publications are queued after maxCutLead, expected only the latter", reportCount, len(f.publications.byKey))
+	}
+}
+
+func TestProgressReportWaitsForACutLongerThanOtherReports(t *testing.T) {
+	const cellCount = 3*maxTurnCommands + 1
+	f, _ := newLeader(t, cellCount)
+	f.submit(makeFleetPublish(cellCount, 2, 1000))
+	f.enqueue(nil, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: "p0-c0", Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{}}}}})
+	for _, step := range []struct{ delay, expectedLength int64 }{{maxCutLead, 1}, {maxLagDelay, 0}} {
+		f.log.now += step.delay
+		f.step()
+		if length := f.queues[classLag].length; int64(length) != step.expectedLength || f.publications.isEmpty() {
+			t.Errorf("%d reports and %d publications are queued after %d ms, expected %d and some", length, len(f.publications.byKey), step.delay, step.expectedLength)
+		}
+	}
+}
+
+// busyLog has a clock on which each transaction of core takes 100 microseconds.
+type busyLog struct {
+	*scriptedLog
+	core *Core
+}
+
+func (l busyLog) Now() time.Time {
+	return l.scriptedLog.Now().Add(time.Duration(l.core.state.Sequence()) * 100 * time.Microsecond)
+}
+
+func TestSubmissionsShareTheLoopOnlyAtTheStartOfACut(t *testing.T) {
+	const cellCount, submissionCount = 2000, 1000
+	f, _ := newLeader(t, cellCount)
+	f.SetLog(busyLog{f.log, f.Core})
+	f.submit(makeFleetPublish(cellCount, 2, 1_000_000))
+	countSubmissionsOfStep := func() int {
+		for index := f.queues[classTenant].length; index < submissionCount; index++ {
+			f.enqueue(nil, makeSubmit("a", fmt.Sprint(f.state.Sequence(), "-", index)))
+		}
+		f.step()
+		return submissionCount - f.queues[classTenant].length
+	}
+	chunkSize := limitsByClass[classTenant].chunkSize
+
+	if count := countSubmissionsOfStep(); count < maxPreparedCuts/tenantShareDivisor {
+		t.Errorf("%d submissions followed the first cells, expected at least %d", count, maxPreparedCuts/tenantShareDivisor)
+	}
+	f.cutStartTime -= maxSharedCutAge
+	if count := countSubmissionsOfStep(); count != chunkSize || f.publications.isEmpty() {
+		t.Errorf("%d submissions followed the late cells, expected %d and more cells", count, chunkSize)
 	}
 }

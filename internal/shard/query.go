@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -203,9 +204,19 @@ func listCells(state *ledger.State, platform string, includesJobs bool, page sto
 		summary := summarizeCell(cell, result.Time, 1)
 		if includesJobs {
 			taskCount += addJobTotals(summary, cell, result.Time)
+			summary.Record = omitForecast(cell.Record, result.Time)
 		}
 		result.Cells = append(result.Cells, summary)
 	}
+}
+
+// omitForecast returns a copy of record with only the limit at now. The rest is most of its size, and no total needs it.
+func omitForecast(record *ledgerpb.Cell, now int64) *ledgerpb.Cell {
+	if len(record.Limits) < 2 {
+		return record
+	}
+	index := telemetry.FindLimitIndex(record.Limits, now)
+	return telemetry.ReplaceLimits(record, record.Limits[index:index+1])
 }
 
 // countDisconnectedCopies counts as missing every copy on a cell that has no session. Its disk

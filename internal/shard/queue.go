@@ -18,6 +18,8 @@ const (
 	classControl commandClass = iota
 	// classReport is handoffs, checkpoints and exits. The planner's ticks precede it and share its bound.
 	classReport
+	// classLag is the progress reports that arrive during a cut. Each would have its job planned against the old limit, so they wait for the new one.
+	classLag
 	// classRegistration has its own slice, so that a fleet that reconnects at once delays no answer.
 	classRegistration
 	classTenant
@@ -39,6 +41,7 @@ type classLimits struct {
 var limitsByClass = [classCount]classLimits{
 	classControl:      {capacity: 1 << 16, timeSlice: 4 * time.Millisecond, chunkSize: 1, uncommittedTransactions: 1 << 15, uncommittedBytes: 64 << 20},
 	classReport:       {capacity: 1 << 18, timeSlice: 2 * time.Millisecond, chunkSize: ledger.PrefetchCount, uncommittedTransactions: 1 << 14, uncommittedBytes: 32 << 20},
+	classLag:          {capacity: 1 << 20, timeSlice: time.Millisecond, chunkSize: ledger.PrefetchCount, uncommittedTransactions: 1 << 14, uncommittedBytes: 32 << 20},
 	classRegistration: {capacity: 1 << 18, timeSlice: time.Millisecond / 2, chunkSize: 8, uncommittedTransactions: 1 << 14, uncommittedBytes: 32 << 20},
 	classTenant:       {capacity: 1 << 15, timeSlice: time.Millisecond, chunkSize: 16, uncommittedTransactions: 1 << 13, uncommittedBytes: 16 << 20},
 }

@@ -22,8 +22,6 @@ const (
 	maxPostponedVersion = 16
 	// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
 	relocationLoss = 10_000_000
-	// cutPadding is added to a postponed profile, for the time that the cell has enforced a cut by itself.
-	cutPadding = 300
 	// minInterruption is the shortest suspension for which a job yields.
 	minInterruption = 500
 	// A preempted task evicts nothing for evictionDelay.
@@ -36,6 +34,8 @@ type Host interface {
 	NewDemand(now int64, task *ledgerpb.Task) timeline.Demand
 	// ComputeFinishMargin returns how long before its deadline the task's profile should end.
 	ComputeFinishMargin(task *ledgerpb.Task) int64
+	// ComputeCutPadding returns the milliseconds that a postponed profile gets for the time that the cell has enforced a cut by itself.
+	ComputeCutPadding(task *ledgerpb.Task) int64
 	// ComputeRank returns the present rank of task, while incoming competes for the fleet.
 	ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank
 	// ComputeRelocatablePower returns the power of the jobs that other cells could take for incoming.
@@ -84,8 +84,8 @@ type Plan struct {
 	DroppedWork, droppedPeerWork int64
 	// Rank is that of the incoming task.
 	Rank ledgerpb.Rank
-	// extraPadding is added to the profiles of postponed candidates.
-	extraPadding int64
+	// isCut is set by ShedToLimits.
+	isCut bool
 	// MayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
 	MayAwaitSlot bool
 	// IgnoresCopies leaves the storage of the incoming task on other cells to the caller.
@@ -155,7 +155,7 @@ func (c *Plan) ShedToLimits(limits []timeline.Limit) {
 	if len(limits)*len(c.candidates) > maxExactSheddingCost {
 		c.budget.CoarsenLimits()
 	}
-	c.extraPadding = cutPadding
+	c.isCut = true
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
 		candidate.rank = ledger.GetRank(candidate.task)

@@ -45,10 +45,10 @@ func (c *Plan) refitCandidate(candidate *candidateTask, finishMargin int64) {
 	}
 	c.host.AddCost(2)
 	demand := c.newCandidateDemand(candidate, finishMargin)
-	if finishMargin > 0 {
-		demand.Work += candidate.task.Spec.Power * min(c.extraPadding, candidate.slack/16)
-	} else {
+	if finishMargin == 0 {
 		demand.Headroom = demand.Headroom.Minus(demand.OptionalHeadroom)
+	} else if c.isCut {
+		demand.Work += candidate.task.Spec.Power * min(c.host.ComputeCutPadding(candidate.task), candidate.slack/16)
 	}
 	c.budget.RemoveProfile(candidate.profile)
 	profile, found := c.budget.Fit(&demand, c.fit)
