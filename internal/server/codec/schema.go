@@ -17,6 +17,8 @@ type fieldSchema struct {
 	// presenceBit is 0 for a list. The fields of a oneof share theirs.
 	presenceBit uint64
 	message     schema
+	// hasPackedVarints holds for a list of integers, whose wireType is then protowire.BytesType.
+	hasPackedVarints bool
 }
 
 // newSchema requires a type that does not contain itself.
@@ -24,6 +26,9 @@ func newSchema(descriptor protoreflect.MessageDescriptor) (fields schema) {
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
 		described := fieldSchema{kind: field.Kind(), wireType: findWireType(field.Kind())}
+		if field.IsPacked() && described.wireType == protowire.VarintType {
+			described.wireType, described.hasPackedVarints = protowire.BytesType, true
+		}
 		if oneof := field.ContainingOneof(); oneof != nil {
 			described.presenceBit = 1 << (oneof.Fields().Get(0).Index() % 64)
 		} else if field.Cardinality() != protoreflect.Repeated {
@@ -72,7 +77,18 @@ func (s schema) isRegular(data []byte) bool {
 			length = protowire.ConsumeFieldValue(number, wireType, data)
 		}
 		if length < 0 || field.kind == protoreflect.StringKind && !utf8.Valid(value) ||
-			field.kind == protoreflect.MessageKind && !field.message.isRegular(value) {
+			field.kind == protoreflect.MessageKind && !field.message.isRegular(value) || field.hasPackedVarints && !areVarints(value) {
+			return false
+		}
+		data = data[length:]
+	}
+	return true
+}
+
+func areVarints(data []byte) bool {
+	for len(data) > 0 {
+		_, length := protowire.ConsumeVarint(data)
+		if length < 0 {
 			return false
 		}
 		data = data[length:]
