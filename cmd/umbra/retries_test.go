@@ -87,6 +87,14 @@ func TestTenantHandlesFailures(t *testing.T) {
 			t.Errorf("failure files = %s after the success, expected none", listing)
 		}
 	})
+	t.Run("throttled time", func(t *testing.T) {
+		submitScriptAndWait(t, "--id busy --power 0.5W", "timeout 3 sh -c 'while :; do :; done'; true", 0)
+		expectCommand(t, "task get busy", 0, "throttled")
+		submitScriptAndWait(t, "--id idle", "sleep 1", 0)
+		if details := expectCommand(t, "task get idle", 0); strings.Contains(details, "throttled") {
+			t.Errorf("task = %s, expected no throttled time", details)
+		}
+	})
 	t.Run("a pattern without a match fails the job", func(t *testing.T) {
 		submitScriptAndWait(t, "--id unmatched --output *.tif", "true", exitTaskFailed)
 		expectCommand(t, "task get unmatched", 0, "*.tif: no such file")

@@ -241,6 +241,12 @@ func describeRequest(spec *umbrav1.TaskSpec) string {
 	return description
 }
 
+// phaseDescriptions omits TASK_PHASE_EXECUTING, which adds nothing to the state.
+var phaseDescriptions = map[umbrav1.TaskPhase]string{
+	umbrav1.TaskPhase_TASK_PHASE_PREPARING: "preparing; the cell is fetching or unpacking the inputs, the image or the checkpoint",
+	umbrav1.TaskPhase_TASK_PHASE_STORING:   "storing; the job has ended, and its result is being copied",
+}
+
 func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	state := formatState(task)
 	if task.Epoch > 0 && task.Cell != "" {
@@ -249,6 +255,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	rows.addField("Task", task.RequestId)
 	rows.addField("Tenant", task.Tenant)
 	rows.addField("State", state)
+	rows.addField("Phase", phaseDescriptions[task.Phase])
 	rows.addField("Failure", task.Failure)
 	if task.ExitCode != nil {
 		rows.addField("Exit code", fmt.Sprint(*task.ExitCode))

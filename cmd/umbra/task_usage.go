@@ -34,6 +34,9 @@ func describeMeasurements(task *umbrav1.Task) string {
 	if task.CpuTime != nil || task.PeakMemoryBytes > 0 {
 		parts = append(parts, units.FormatDuration(task.CpuTime.AsDuration())+" of CPU time", units.FormatBytes(task.PeakMemoryBytes)+" peak memory")
 	}
+	if task.ThrottledTime != nil {
+		parts = append(parts, units.FormatDuration(task.ThrottledTime.AsDuration())+" throttled")
+	}
 	if energy := task.MeasuredEnergyWattHours; energy >= 0.001 && energy != task.EnergyWattHours {
 		parts = append(parts, units.FormatWattHours(energy)+" drawn")
 	}

@@ -153,6 +153,7 @@ func (c *cell) measureUsage(instance *ledgerpb.Instance) *ledgerpb.Usage {
 	return &ledgerpb.Usage{
 		Energy:          w.earlierUsage.GetEnergy() + energy,
 		CpuTime:         w.earlierUsage.GetCpuTime() + usage.CPUTime.Milliseconds(),
+		ThrottledTime:   w.earlierUsage.GetThrottledTime() + usage.ThrottledTime.Milliseconds(),
 		PeakMemoryBytes: max(w.earlierUsage.GetPeakMemoryBytes(), usage.PeakMemoryBytes),
 		InputBytes:      w.earlierUsage.GetInputBytes() + w.staging.GetReceivedBytes(),
 	}

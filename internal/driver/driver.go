@@ -211,6 +211,8 @@ type Usage struct {
 	Age time.Duration
 	// CPUTime is the user and system time of all of the job's processes, those that have exited included.
 	CPUTime time.Duration
+	// ThrottledTime is for how long the job has used all the CPU time that its positive power share allowed.
+	ThrottledTime time.Duration
 	// PeakMemoryBytes is the peak of the memory that the task's memory_bytes bounds.
 	PeakMemoryBytes int64
 	// StateBytes is the last sample of what the task's state_bytes bounds.

@@ -328,6 +328,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.replicas.RecordStateSize(now, report.Cell, kind.StateSize)
 	case *ledgerpb.Report_Unpacking:
 		return p.reserveUnpackedBytes(now, report.Cell, kind.Unpacking)
+	case *ledgerpb.Report_Preparation:
+		return p.recordPreparation(now, report.Cell, kind.Preparation)
 	case *ledgerpb.Report_RestoreWait:
 		return p.replicas.RecordRestoreWait(now, report.Cell, kind.RestoreWait)
 	case *ledgerpb.Report_Disk:

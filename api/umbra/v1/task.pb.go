@@ -209,6 +209,61 @@ func (TaskState) EnumDescriptor() ([]byte, []int) {
 	return file_umbra_v1_task_proto_rawDescGZIP(), []int{2}
 }
 
+// TaskPhase says what the instance of a running or suspended task is doing.
+type TaskPhase int32
+
+const (
+	TaskPhase_TASK_PHASE_UNSPECIFIED TaskPhase = 0
+	// For at least 2 s, its cell has been fetching and unpacking its inputs, its image or its checkpoint.
+	TaskPhase_TASK_PHASE_PREPARING TaskPhase = 1
+	TaskPhase_TASK_PHASE_EXECUTING TaskPhase = 2
+	// The job has ended, and its result is being copied.
+	TaskPhase_TASK_PHASE_STORING TaskPhase = 3
+)
+
+// Enum value maps for TaskPhase.
+var (
+	TaskPhase_name = map[int32]string{
+		0: "TASK_PHASE_UNSPECIFIED",
+		1: "TASK_PHASE_PREPARING",
+		2: "TASK_PHASE_EXECUTING",
+		3: "TASK_PHASE_STORING",
+	}
+	TaskPhase_value = map[string]int32{
+		"TASK_PHASE_UNSPECIFIED": 0,
+		"TASK_PHASE_PREPARING":   1,
+		"TASK_PHASE_EXECUTING":   2,
+		"TASK_PHASE_STORING":     3,
+	}
+)
+
+func (x TaskPhase) Enum() *TaskPhase {
+	p := new(TaskPhase)
+	*p = x
+	return p
+}
+
+func (x TaskPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TaskPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_umbra_v1_task_proto_enumTypes[3].Descriptor()
+}
+
+func (TaskPhase) Type() protoreflect.EnumType {
+	return &file_umbra_v1_task_proto_enumTypes[3]
+}
+
+func (x TaskPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TaskPhase.Descriptor instead.
+func (TaskPhase) EnumDescriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{3}
+}
+
 // ReasonCode is the machine-readable cause of a decision.
 type ReasonCode int32
 
@@ -338,11 +393,11 @@ func (x ReasonCode) String() string {
 }
 
 func (ReasonCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_umbra_v1_task_proto_enumTypes[3].Descriptor()
+	return file_umbra_v1_task_proto_enumTypes[4].Descriptor()
 }
 
 func (ReasonCode) Type() protoreflect.EnumType {
-	return &file_umbra_v1_task_proto_enumTypes[3]
+	return &file_umbra_v1_task_proto_enumTypes[4]
 }
 
 func (x ReasonCode) Number() protoreflect.EnumNumber {
@@ -351,7 +406,7 @@ func (x ReasonCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReasonCode.Descriptor instead.
 func (ReasonCode) EnumDescriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
 }
 
 // Resource names a budget. The comment on each value gives its unit in Reason.
@@ -409,11 +464,11 @@ func (x Resource) String() string {
 }
 
 func (Resource) Descriptor() protoreflect.EnumDescriptor {
-	return file_umbra_v1_task_proto_enumTypes[4].Descriptor()
+	return file_umbra_v1_task_proto_enumTypes[5].Descriptor()
 }
 
 func (Resource) Type() protoreflect.EnumType {
-	return &file_umbra_v1_task_proto_enumTypes[4]
+	return &file_umbra_v1_task_proto_enumTypes[5]
 }
 
 func (x Resource) Number() protoreflect.EnumNumber {
@@ -422,7 +477,7 @@ func (x Resource) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resource.Descriptor instead.
 func (Resource) EnumDescriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
 }
 
 // ChangeKind names a difference between a request and its grant. The comment
@@ -472,11 +527,11 @@ func (x ChangeKind) String() string {
 }
 
 func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_umbra_v1_task_proto_enumTypes[5].Descriptor()
+	return file_umbra_v1_task_proto_enumTypes[6].Descriptor()
 }
 
 func (ChangeKind) Type() protoreflect.EnumType {
-	return &file_umbra_v1_task_proto_enumTypes[5]
+	return &file_umbra_v1_task_proto_enumTypes[6]
 }
 
 func (x ChangeKind) Number() protoreflect.EnumNumber {
@@ -485,7 +540,7 @@ func (x ChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeKind.Descriptor instead.
 func (ChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
 }
 
 // CheckpointMode says from which states a job may resume.
@@ -528,11 +583,11 @@ func (x CheckpointMode) String() string {
 }
 
 func (CheckpointMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_umbra_v1_task_proto_enumTypes[6].Descriptor()
+	return file_umbra_v1_task_proto_enumTypes[7].Descriptor()
 }
 
 func (CheckpointMode) Type() protoreflect.EnumType {
-	return &file_umbra_v1_task_proto_enumTypes[6]
+	return &file_umbra_v1_task_proto_enumTypes[7]
 }
 
 func (x CheckpointMode) Number() protoreflect.EnumNumber {
@@ -541,7 +596,7 @@ func (x CheckpointMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CheckpointMode.Descriptor instead.
 func (CheckpointMode) EnumDescriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
 }
 
 // TaskSpec describes a job. power_watts, duration, deadline and one driver are required.
@@ -2141,6 +2196,10 @@ type Task struct {
 	DeviceIndexes []uint32 `protobuf:"varint,520,rep,packed,name=device_indexes,json=deviceIndexes,proto3" json:"device_indexes,omitempty"`
 	// The dependencies without which the task runs, by its min_succeeded_fraction. The list is complete once it no longer waits for any.
 	FailedDependencies []string `protobuf:"bytes,521,rep,name=failed_dependencies,json=failedDependencies,proto3" json:"failed_dependencies,omitempty"`
+	// Unspecified without an instance.
+	Phase TaskPhase `protobuf:"varint,522,opt,name=phase,proto3,enum=umbra.v1.TaskPhase" json:"phase,omitempty"`
+	// Measured with cpu_time: for how long the program has used all the CPU time that its granted power pays for.
+	ThrottledTime *durationpb.Duration `protobuf:"bytes,523,opt,name=throttled_time,json=throttledTime,proto3" json:"throttled_time,omitempty"`
 	// Set while the instance may start and continue out of contact.
 	Dispatch      *Dispatch `protobuf:"bytes,420,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2457,6 +2516,20 @@ func (x *Task) GetFailedDependencies() []string {
 	return nil
 }
 
+func (x *Task) GetPhase() TaskPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return TaskPhase_TASK_PHASE_UNSPECIFIED
+}
+
+func (x *Task) GetThrottledTime() *durationpb.Duration {
+	if x != nil {
+		return x.ThrottledTime
+	}
+	return nil
+}
+
 func (x *Task) GetDispatch() *Dispatch {
 	if x != nil {
 		return x.Dispatch
@@ -2632,7 +2705,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x03 \x01(\x03R\n" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
-	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xca\x0f\n" +
+	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\"\xb9\x10\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2682,7 +2755,9 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x06leased\x18] \x01(\bR\x06leased\x12(\n" +
 	"\x05lease\x18\xce\x03 \x03(\v2\x11.umbra.v1.SegmentR\x05lease\x12&\n" +
 	"\x0edevice_indexes\x18\x88\x04 \x03(\rR\rdeviceIndexes\x120\n" +
-	"\x13failed_dependencies\x18\x89\x04 \x03(\tR\x12failedDependencies\x12/\n" +
+	"\x13failed_dependencies\x18\x89\x04 \x03(\tR\x12failedDependencies\x12*\n" +
+	"\x05phase\x18\x8a\x04 \x01(\x0e2\x13.umbra.v1.TaskPhaseR\x05phase\x12A\n" +
+	"\x0ethrottled_time\x18\x8b\x04 \x01(\v2\x19.google.protobuf.DurationR\rthrottledTime\x12/\n" +
 	"\bdispatch\x18\xa4\x03 \x01(\v2\x12.umbra.v1.DispatchR\bdispatchB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
@@ -2707,7 +2782,12 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\xa7\t\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*s\n" +
+	"\tTaskPhase\x12\x1a\n" +
+	"\x16TASK_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14TASK_PHASE_PREPARING\x10\x01\x12\x18\n" +
+	"\x14TASK_PHASE_EXECUTING\x10\x02\x12\x16\n" +
+	"\x12TASK_PHASE_STORING\x10\x03*\xa7\t\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -2783,112 +2863,115 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_task_proto_rawDescData
 }
 
-var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
 	(TaskState)(0),                // 2: umbra.v1.TaskState
-	(ReasonCode)(0),               // 3: umbra.v1.ReasonCode
-	(Resource)(0),                 // 4: umbra.v1.Resource
-	(ChangeKind)(0),               // 5: umbra.v1.ChangeKind
-	(CheckpointMode)(0),           // 6: umbra.v1.CheckpointMode
-	(*TaskSpec)(nil),              // 7: umbra.v1.TaskSpec
-	(*ArrayElement)(nil),          // 8: umbra.v1.ArrayElement
-	(*SyntheticJob)(nil),          // 9: umbra.v1.SyntheticJob
-	(*ExecJob)(nil),               // 10: umbra.v1.ExecJob
-	(*Input)(nil),                 // 11: umbra.v1.Input
-	(*Dispatch)(nil),              // 12: umbra.v1.Dispatch
-	(*Verdict)(nil),               // 13: umbra.v1.Verdict
-	(*Reason)(nil),                // 14: umbra.v1.Reason
-	(*Window)(nil),                // 15: umbra.v1.Window
-	(*Change)(nil),                // 16: umbra.v1.Change
-	(*Suggestion)(nil),            // 17: umbra.v1.Suggestion
-	(*Decision)(nil),              // 18: umbra.v1.Decision
-	(*Segment)(nil),               // 19: umbra.v1.Segment
-	(*Checkpoint)(nil),            // 20: umbra.v1.Checkpoint
-	(*Output)(nil),                // 21: umbra.v1.Output
-	(*Move)(nil),                  // 22: umbra.v1.Move
-	(*Prediction)(nil),            // 23: umbra.v1.Prediction
-	(*Task)(nil),                  // 24: umbra.v1.Task
-	nil,                           // 25: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 26: umbra.v1.TaskSpec.RequirementsEntry
-	nil,                           // 27: umbra.v1.TaskSpec.ResourcesEntry
-	nil,                           // 28: umbra.v1.ExecJob.EnvEntry
-	nil,                           // 29: umbra.v1.ExecJob.SecretsEntry
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(TaskPhase)(0),                // 3: umbra.v1.TaskPhase
+	(ReasonCode)(0),               // 4: umbra.v1.ReasonCode
+	(Resource)(0),                 // 5: umbra.v1.Resource
+	(ChangeKind)(0),               // 6: umbra.v1.ChangeKind
+	(CheckpointMode)(0),           // 7: umbra.v1.CheckpointMode
+	(*TaskSpec)(nil),              // 8: umbra.v1.TaskSpec
+	(*ArrayElement)(nil),          // 9: umbra.v1.ArrayElement
+	(*SyntheticJob)(nil),          // 10: umbra.v1.SyntheticJob
+	(*ExecJob)(nil),               // 11: umbra.v1.ExecJob
+	(*Input)(nil),                 // 12: umbra.v1.Input
+	(*Dispatch)(nil),              // 13: umbra.v1.Dispatch
+	(*Verdict)(nil),               // 14: umbra.v1.Verdict
+	(*Reason)(nil),                // 15: umbra.v1.Reason
+	(*Window)(nil),                // 16: umbra.v1.Window
+	(*Change)(nil),                // 17: umbra.v1.Change
+	(*Suggestion)(nil),            // 18: umbra.v1.Suggestion
+	(*Decision)(nil),              // 19: umbra.v1.Decision
+	(*Segment)(nil),               // 20: umbra.v1.Segment
+	(*Checkpoint)(nil),            // 21: umbra.v1.Checkpoint
+	(*Output)(nil),                // 22: umbra.v1.Output
+	(*Move)(nil),                  // 23: umbra.v1.Move
+	(*Prediction)(nil),            // 24: umbra.v1.Prediction
+	(*Task)(nil),                  // 25: umbra.v1.Task
+	nil,                           // 26: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 27: umbra.v1.TaskSpec.RequirementsEntry
+	nil,                           // 28: umbra.v1.TaskSpec.ResourcesEntry
+	nil,                           // 29: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 30: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	30, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	31, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	31, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	32, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	30, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	31, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	25, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
-	11, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	30, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
-	9,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
-	10, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
-	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	30, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
-	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
-	26, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
-	27, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
-	30, // 15: umbra.v1.TaskSpec.retry_backoff:type_name -> google.protobuf.Duration
-	30, // 16: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
-	28, // 17: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	29, // 18: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	31, // 19: umbra.v1.Dispatch.start:type_name -> google.protobuf.Timestamp
-	31, // 20: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 21: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 22: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	31, // 23: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	31, // 24: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 25: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	31, // 26: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	31, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	32, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	26, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	12, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
+	31, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	10, // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
+	11, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
+	7,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	31, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	9,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
+	27, // 13: umbra.v1.TaskSpec.requirements:type_name -> umbra.v1.TaskSpec.RequirementsEntry
+	28, // 14: umbra.v1.TaskSpec.resources:type_name -> umbra.v1.TaskSpec.ResourcesEntry
+	31, // 15: umbra.v1.TaskSpec.retry_backoff:type_name -> google.protobuf.Duration
+	31, // 16: umbra.v1.SyntheticJob.actual_duration:type_name -> google.protobuf.Duration
+	29, // 17: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	30, // 18: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	32, // 19: umbra.v1.Dispatch.start:type_name -> google.protobuf.Timestamp
+	32, // 20: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	4,  // 21: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	5,  // 22: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	32, // 23: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	32, // 24: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	6,  // 25: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	32, // 26: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
 	1,  // 27: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	31, // 28: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	14, // 29: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	15, // 30: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	16, // 31: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	17, // 32: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	13, // 33: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
-	31, // 34: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	31, // 35: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	31, // 36: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	21, // 37: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	31, // 38: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	19, // 39: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	30, // 40: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
+	32, // 28: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	15, // 29: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	16, // 30: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	17, // 31: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	18, // 32: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	14, // 33: umbra.v1.Decision.verdict:type_name -> umbra.v1.Verdict
+	32, // 34: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	32, // 35: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	32, // 36: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	22, // 37: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	32, // 38: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	20, // 39: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	31, // 40: umbra.v1.Prediction.duration:type_name -> google.protobuf.Duration
 	2,  // 41: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	18, // 42: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 43: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	31, // 44: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	31, // 45: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	31, // 46: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	19, // 47: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	20, // 48: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	30, // 49: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	22, // 50: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 51: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	20, // 52: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	30, // 53: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	30, // 54: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	30, // 55: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	30, // 56: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	30, // 57: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	30, // 58: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	23, // 59: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
-	13, // 60: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	31, // 61: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
-	19, // 62: umbra.v1.Task.lease:type_name -> umbra.v1.Segment
-	12, // 63: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	19, // 42: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	8,  // 43: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	32, // 44: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	32, // 45: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	32, // 46: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	20, // 47: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	21, // 48: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	31, // 49: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	23, // 50: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	7,  // 51: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	21, // 52: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	31, // 53: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	31, // 54: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	31, // 55: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	31, // 56: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	31, // 57: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	31, // 58: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	24, // 59: umbra.v1.Task.prediction:type_name -> umbra.v1.Prediction
+	14, // 60: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	32, // 61: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	20, // 62: umbra.v1.Task.lease:type_name -> umbra.v1.Segment
+	3,  // 63: umbra.v1.Task.phase:type_name -> umbra.v1.TaskPhase
+	31, // 64: umbra.v1.Task.throttled_time:type_name -> google.protobuf.Duration
+	13, // 65: umbra.v1.Task.dispatch:type_name -> umbra.v1.Dispatch
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2907,7 +2990,7 @@ func file_umbra_v1_task_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -115,6 +115,8 @@ type instance struct {
 	hasEnded bool
 	// endReportAt is the earliest time of the next report of that.
 	endReportAt int64
+	// preparationReportAt is the earliest time of the next PreparationReport, or 0.
+	preparationReportAt int64
 	// stopReportAt is the time of the next answer to PHASE_STOPPING, or 0 in any other phase.
 	stopReportAt int64
 	// exit is set in phaseExited.
@@ -195,6 +197,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.startInstance(j)
 		c.reportUnpacking(j)
 	}
+	c.reportPreparation(j)
 	if j.phase == phaseStarting && j.task.Move != nil {
 		c.reportRestoreWait(j)
 	}

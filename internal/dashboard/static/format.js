@@ -38,7 +38,7 @@ export function formatDistance(timestamp) {
 
 export const formatTime = (timestamp) => timestamp && `${timestamp.slice(0, 19).replace("T", " ")} UTC (${formatDistance(timestamp)})`;
 
-const getShortName = (value = "") => value.replace(/^(TASK_STATE|CELL_STATE|OUTCOME|PRIORITY|REASON_CODE|RESOURCE|CHANGE_KIND|ROLE)_/, "").toLowerCase();
+const getShortName = (value = "") => value.replace(/^(TASK_STATE|TASK_PHASE|CELL_STATE|OUTCOME|PRIORITY|REASON_CODE|RESOURCE|CHANGE_KIND|ROLE)_/, "").toLowerCase();
 
 export const formatEnum = (value) => getShortName(value).replaceAll("_", " ");
 export const replaceEnumNames = (message = "") => message.replace(/\b(TASK_STATE|CELL_STATE|OUTCOME|PRIORITY|REASON_CODE|ROLE)_[A-Z_]+/g, formatEnum);

@@ -19,10 +19,11 @@ function describeCheckpoint({ checkpoint, startedAt, state }, holders) {
   return formatDistance(checkpoint.committedAt) + (holders ? `, ${formatBytes(checkpoint.sizeBytes)} verified on ${holders.join(", ")}` : "");
 }
 
-function describeUsage({ energyWattHours, measuredEnergyWattHours, transferredBytes, moveCount = 0, cpuTime, peakMemoryBytes }) {
+function describeUsage({ energyWattHours, measuredEnergyWattHours, transferredBytes, moveCount = 0, cpuTime, throttledTime, peakMemoryBytes }) {
   return [
     formatWattHours(energyWattHours), measuredEnergyWattHours && `${formatWattHours(measuredEnergyWattHours)} drawn`,
-    cpuTime && `${formatSeconds(cpuTime)} of CPU time`, peakMemoryBytes && `${formatBytes(peakMemoryBytes)} peak memory`,
+    cpuTime && `${formatSeconds(cpuTime)} of CPU time`, throttledTime && `${formatSeconds(throttledTime)} throttled`,
+    peakMemoryBytes && `${formatBytes(peakMemoryBytes)} peak memory`,
     `${formatBytes(transferredBytes)} transferred`, formatQuantity(moveCount, "move"),
   ].filter(Boolean).join(", ");
 }
@@ -117,6 +118,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Tenant: task.tenant,
       Request: `${describeRequest(task)}, ${formatEnum(spec.priority ?? "standard")} priority`,
       Predicted: task.prediction && describePrediction(task.prediction),
+      Phase: task.phase && formatEnum(task.phase),
       Granted: isStarted(task) && describeGrant(task),
       Resumes: describeResumption(task),
       "Waits for": isWaiting && describeWait(outlook.reason),

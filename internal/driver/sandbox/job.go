@@ -83,7 +83,7 @@ type job struct {
 	pendingRechecks     []recheck
 	// createdAt, reportedAt and sampledAt are values of readMonotonicClock.
 	createdAt, reportedAt, sampledAt time.Duration
-	reportedCPUTime                  time.Duration
+	reportedCPUTime, throttledTime   time.Duration
 	// isReportDue is set from a directive, or from the use of CPU time, until a report that shows none.
 	isReportDue bool
 	// memoryKillCount is countMemoryKills at the start of the command.
@@ -190,9 +190,14 @@ func (j *job) sendEvent(e event) {
 }
 
 func (j *job) measureUsage() *driver.Usage {
-	j.reportedCPUTime, j.reportedAt = j.throttle.measureCPUTime(), readMonotonicClock()
+	cpuTime, now := j.throttle.measureCPUTime(), readMonotonicClock()
+	elapsed := now - max(j.createdAt, j.reportedAt)
+	if rate := j.directive.computeRate(); rate > 0 && cpuTime-j.reportedCPUTime >= scaleDuration(elapsed, throttledShare*rate) {
+		j.throttledTime += elapsed
+	}
+	j.reportedCPUTime, j.reportedAt = cpuTime, now
 	return &driver.Usage{
-		Age: j.reportedAt - j.createdAt, CPUTime: j.reportedCPUTime,
+		Age: j.reportedAt - j.createdAt, CPUTime: j.reportedCPUTime, ThrottledTime: j.throttledTime,
 		PeakMemoryBytes: j.memory.peakBytes.Load(), StateBytes: j.storage.usedBytes.Load(),
 	}
 }

@@ -14,6 +14,8 @@ const (
 	// A job that reaches its core limit is held to this share of it, so that
 	// its bursts keep its average over a few seconds within the limit.
 	sustainedCoreShare = 0.95
+	// A job counts as throttled between two measurements if it has used throttledShare of its rate. Those are not aligned with throttlePeriod.
+	throttledShare = 0.75
 	// quotaRemovalDelay is how long a stop may wait for a job that has used up its quota. A thread must run in order to stop.
 	quotaRemovalDelay = 5 * time.Millisecond
 	// quotaSlack is what a job may use beyond its quota because the kernel checks that only at its timer's ticks.

@@ -1610,7 +1610,8 @@ type Usage struct {
 	CpuTime         int64                  `protobuf:"varint,1,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	PeakMemoryBytes int64                  `protobuf:"varint,2,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	// The bytes of inputs that cells have fetched for it.
-	InputBytes int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	InputBytes    int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	ThrottledTime int64 `protobuf:"varint,520,opt,name=throttled_time,json=throttledTime,proto3" json:"throttled_time,omitempty"`
 	// The microjoules that the job has drawn. A synthetic job that draws less than it declares has this too, after its exit.
 	Energy        int64 `protobuf:"varint,460,opt,name=energy,proto3" json:"energy,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1664,6 +1665,13 @@ func (x *Usage) GetPeakMemoryBytes() int64 {
 func (x *Usage) GetInputBytes() int64 {
 	if x != nil {
 		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetThrottledTime() int64 {
+	if x != nil {
+		return x.ThrottledTime
 	}
 	return 0
 }
@@ -1880,9 +1888,11 @@ type Task struct {
 	// When the instance's reservation was last extended, or 0.
 	ExtendedAt int64 `protobuf:"varint,205,opt,name=extended_at,json=extendedAt,proto3" json:"extended_at,omitempty"`
 	// A bit for each device of cell that the instance uses. It has no meaning unless the task is started.
-	DeviceMask    uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeviceMask uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
+	// It equals epoch while a PreparationReport says that the instance has not begun to execute. No decision depends on it.
+	PreparingEpoch uint64 `protobuf:"varint,521,opt,name=preparing_epoch,json=preparingEpoch,proto3" json:"preparing_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -2303,6 +2313,13 @@ func (x *Task) GetExtendedAt() int64 {
 func (x *Task) GetDeviceMask() uint64 {
 	if x != nil {
 		return x.DeviceMask
+	}
+	return 0
+}
+
+func (x *Task) GetPreparingEpoch() uint64 {
+	if x != nil {
+		return x.PreparingEpoch
 	}
 	return 0
 }
@@ -5327,12 +5344,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12&\n" +
 	"\x0eunpacked_bytes\x18\xac\x02 \x01(\x03R\runpackedBytes\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x17\n" +
-	"\atask_id\x18< \x01(\x04R\x06taskId\"\x88\x01\n" +
+	"\atask_id\x18< \x01(\x04R\x06taskId\"\xb0\x01\n" +
 	"\x05Usage\x12\x19\n" +
 	"\bcpu_time\x18\x01 \x01(\x03R\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18\x02 \x01(\x03R\x0fpeakMemoryBytes\x12\x1f\n" +
 	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
-	"inputBytes\x12\x17\n" +
+	"inputBytes\x12&\n" +
+	"\x0ethrottled_time\x18\x88\x04 \x01(\x03R\rthrottledTime\x12\x17\n" +
 	"\x06energy\x18\xcc\x03 \x01(\x03R\x06energy\"Q\n" +
 	"\tOwnership\x12\x1d\n" +
 	"\n" +
@@ -5342,7 +5360,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xad\x12\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xd7\x12\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -5413,7 +5431,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vextended_at\x18\xcd\x01 \x01(\x03R\n" +
 	"extendedAt\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
-	"deviceMaskB\f\n" +
+	"deviceMask\x12(\n" +
+	"\x0fpreparing_epoch\x18\x89\x04 \x01(\x04R\x0epreparingEpochB\f\n" +
 	"\n" +
 	"_exit_code\"\xf5\x03\n" +
 	"\bRecovery\x12%\n" +

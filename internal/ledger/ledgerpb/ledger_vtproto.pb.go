@@ -1320,6 +1320,13 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThrottledTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThrottledTime))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Energy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Energy))
 		i--
@@ -1472,6 +1479,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreparingEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparingEpoch))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.DeviceMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceMask))
@@ -5005,6 +5019,9 @@ func (m *Usage) SizeVT() (n int) {
 	if m.Energy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Energy))
 	}
+	if m.ThrottledTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThrottledTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5248,6 +5265,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.DeviceMask != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeviceMask))
+	}
+	if m.PreparingEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreparingEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9787,6 +9807,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottledTime", wireType)
+			}
+			m.ThrottledTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThrottledTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11522,6 +11561,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeviceMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparingEpoch", wireType)
+			}
+			m.PreparingEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparingEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

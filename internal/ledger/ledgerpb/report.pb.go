@@ -197,6 +197,7 @@ type Report struct {
 	//	*Report_Draw
 	//	*Report_Overhead
 	//	*Report_RestoreWait
+	//	*Report_Preparation
 	//	*Report_MoveProgress
 	//	*Report_JobEnd
 	//	*Report_MissingResult
@@ -377,6 +378,15 @@ func (x *Report) GetRestoreWait() *RestoreWaitReport {
 	return nil
 }
 
+func (x *Report) GetPreparation() *PreparationReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Preparation); ok {
+			return x.Preparation
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetMoveProgress() *MoveProgressReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_MoveProgress); ok {
@@ -482,6 +492,10 @@ type Report_RestoreWait struct {
 	RestoreWait *RestoreWaitReport `protobuf:"bytes,60,opt,name=restore_wait,json=restoreWait,proto3,oneof"`
 }
 
+type Report_Preparation struct {
+	Preparation *PreparationReport `protobuf:"bytes,520,opt,name=preparation,proto3,oneof"`
+}
+
 type Report_MoveProgress struct {
 	MoveProgress *MoveProgressReport `protobuf:"bytes,61,opt,name=move_progress,json=moveProgress,proto3,oneof"`
 }
@@ -529,6 +543,8 @@ func (*Report_Draw) isReport_Kind() {}
 func (*Report_Overhead) isReport_Kind() {}
 
 func (*Report_RestoreWait) isReport_Kind() {}
+
+func (*Report_Preparation) isReport_Kind() {}
 
 func (*Report_MoveProgress) isReport_Kind() {}
 
@@ -843,6 +859,59 @@ func (x *StopReport) GetInstance() *Instance {
 	return nil
 }
 
+// PreparationReport states that the start of a program is slow, or that such a start is complete.
+type PreparationReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	IsPreparing   bool                   `protobuf:"varint,2,opt,name=is_preparing,json=isPreparing,proto3" json:"is_preparing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparationReport) Reset() {
+	*x = PreparationReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparationReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparationReport) ProtoMessage() {}
+
+func (x *PreparationReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparationReport.ProtoReflect.Descriptor instead.
+func (*PreparationReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PreparationReport) GetInstance() *Instance {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
+func (x *PreparationReport) GetIsPreparing() bool {
+	if x != nil {
+		return x.IsPreparing
+	}
+	return false
+}
+
 // RestoreWaitReport states that an instance has not started, because its cell neither has nor fetches
 // its resume point, or although it is to move. It is repeated while that holds. Without it, the instance may be running.
 type RestoreWaitReport struct {
@@ -854,7 +923,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +935,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +948,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -900,7 +969,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +981,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +994,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -948,7 +1017,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1029,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1042,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -1001,7 +1070,7 @@ type StateSizeReport struct {
 
 func (x *StateSizeReport) Reset() {
 	*x = StateSizeReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1082,7 @@ func (x *StateSizeReport) String() string {
 func (*StateSizeReport) ProtoMessage() {}
 
 func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1095,7 @@ func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSizeReport.ProtoReflect.Descriptor instead.
 func (*StateSizeReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateSizeReport) GetInstance() *Instance {
@@ -1054,7 +1123,7 @@ type OverheadReport struct {
 
 func (x *OverheadReport) Reset() {
 	*x = OverheadReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1135,7 @@ func (x *OverheadReport) String() string {
 func (*OverheadReport) ProtoMessage() {}
 
 func (x *OverheadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1148,7 @@ func (x *OverheadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverheadReport.ProtoReflect.Descriptor instead.
 func (*OverheadReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OverheadReport) GetPower() int64 {
@@ -1106,7 +1175,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1187,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1200,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -1155,7 +1224,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1236,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1249,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -1216,7 +1285,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1297,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1310,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetCell() string {
@@ -1283,7 +1352,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1364,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1377,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1404,7 +1473,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1485,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1498,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1555,7 +1624,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1636,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1649,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1610,7 +1679,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1691,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1704,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1674,7 +1743,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1755,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1768,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1750,7 +1819,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1831,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1844,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1816,7 +1885,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1897,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1910,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -1912,7 +1981,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1993,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2006,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -1991,7 +2060,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2072,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2085,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -2106,7 +2175,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2187,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2200,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -2165,7 +2234,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2246,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2259,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -2265,7 +2334,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2346,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2359,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -2340,7 +2409,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2421,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2434,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -2396,7 +2465,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2477,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2490,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2463,7 +2532,7 @@ type DrawReport struct {
 
 func (x *DrawReport) Reset() {
 	*x = DrawReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2544,7 @@ func (x *DrawReport) String() string {
 func (*DrawReport) ProtoMessage() {}
 
 func (x *DrawReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2557,7 @@ func (x *DrawReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawReport.ProtoReflect.Descriptor instead.
 func (*DrawReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrawReport) GetInstance() *Instance {
@@ -2520,7 +2589,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\t\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe8\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2539,7 +2608,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"state_size\x18\xdc\x01 \x01(\v2\x1d.umbra.ledger.StateSizeReportH\x00R\tstateSize\x12/\n" +
 	"\x04draw\x18\xcc\x03 \x01(\v2\x18.umbra.ledger.DrawReportH\x00R\x04draw\x12;\n" +
 	"\boverhead\x18\xdd\x01 \x01(\v2\x1c.umbra.ledger.OverheadReportH\x00R\boverhead\x12D\n" +
-	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12G\n" +
+	"\frestore_wait\x18< \x01(\v2\x1f.umbra.ledger.RestoreWaitReportH\x00R\vrestoreWait\x12D\n" +
+	"\vpreparation\x18\x88\x04 \x01(\v2\x1f.umbra.ledger.PreparationReportH\x00R\vpreparation\x12G\n" +
 	"\rmove_progress\x18= \x01(\v2 .umbra.ledger.MoveProgressReportH\x00R\fmoveProgress\x125\n" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12K\n" +
 	"\x0emissing_result\x18\xac\x02 \x01(\v2!.umbra.ledger.MissingResultReportH\x00R\rmissingResult\x12.\n" +
@@ -2569,7 +2639,10 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"@\n" +
 	"\n" +
 	"StopReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"G\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"j\n" +
+	"\x11PreparationReport\x122\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
+	"\fis_preparing\x18\x02 \x01(\bR\visPreparing\"G\n" +
 	"\x11RestoreWaitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\"\n" +
 	"\n" +
@@ -2720,7 +2793,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -2730,117 +2803,120 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*HandoffOffer)(nil),         // 5: umbra.ledger.HandoffOffer
 	(*JobEndReport)(nil),         // 6: umbra.ledger.JobEndReport
 	(*StopReport)(nil),           // 7: umbra.ledger.StopReport
-	(*RestoreWaitReport)(nil),    // 8: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 9: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 10: umbra.ledger.UnpackingReport
-	(*StateSizeReport)(nil),      // 11: umbra.ledger.StateSizeReport
-	(*OverheadReport)(nil),       // 12: umbra.ledger.OverheadReport
-	(*SensorReport)(nil),         // 13: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 14: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 15: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 16: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 17: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 18: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 19: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 20: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 21: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 22: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 23: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 24: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 25: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 26: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 27: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 28: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 29: umbra.ledger.ListedVersion
-	(*DrawReport)(nil),           // 30: umbra.ledger.DrawReport
-	(*Agent)(nil),                // 31: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 32: umbra.ledger.MissingResultReport
-	(*Task)(nil),                 // 33: umbra.ledger.Task
-	(*Checkpoint)(nil),           // 34: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 35: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 36: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 37: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 38: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 39: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 40: umbra.ledger.Amendment
-	(*Content)(nil),              // 41: umbra.ledger.Content
-	(*Decision)(nil),             // 42: umbra.ledger.Decision
-	(*Replica)(nil),              // 43: umbra.ledger.Replica
+	(*PreparationReport)(nil),    // 8: umbra.ledger.PreparationReport
+	(*RestoreWaitReport)(nil),    // 9: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 10: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 11: umbra.ledger.UnpackingReport
+	(*StateSizeReport)(nil),      // 12: umbra.ledger.StateSizeReport
+	(*OverheadReport)(nil),       // 13: umbra.ledger.OverheadReport
+	(*SensorReport)(nil),         // 14: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 15: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 16: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 17: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 18: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 19: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 20: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 21: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 22: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 23: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 24: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 25: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 26: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 27: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 28: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 29: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 30: umbra.ledger.ListedVersion
+	(*DrawReport)(nil),           // 31: umbra.ledger.DrawReport
+	(*Agent)(nil),                // 32: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 33: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 34: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 35: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 36: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 37: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 38: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 39: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 40: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 41: umbra.ledger.Amendment
+	(*Content)(nil),              // 42: umbra.ledger.Content
+	(*Decision)(nil),             // 43: umbra.ledger.Decision
+	(*Replica)(nil),              // 44: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	31, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	32, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	16, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
-	14, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	16, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	17, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	19, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	20, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	21, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	22, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	13, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	9,  // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	10, // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	11, // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	30, // 14: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
-	12, // 15: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	8,  // 16: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	18, // 17: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	6,  // 18: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	32, // 19: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	7,  // 20: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	4,  // 21: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
-	1,  // 22: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
-	16, // 23: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 24: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
-	16, // 25: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	33, // 26: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	16, // 27: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	17, // 28: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	1,  // 29: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 30: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 31: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 32: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 33: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 34: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 35: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	34, // 36: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	15, // 37: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	35, // 38: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 39: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	34, // 40: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	15, // 41: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	36, // 42: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	35, // 43: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	16, // 44: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 45: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	1,  // 46: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 47: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	26, // 48: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	37, // 49: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	24, // 50: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	38, // 51: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	23, // 52: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	39, // 53: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	40, // 54: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	26, // 55: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	41, // 56: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	40, // 57: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	42, // 58: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	24, // 59: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	34, // 60: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // 61: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	29, // 62: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	39, // 63: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	34, // 64: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	27, // 65: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	43, // 66: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	1,  // 67: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	17, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
+	15, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	17, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	18, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	20, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	21, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	22, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	23, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	14, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	10, // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	11, // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	12, // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	31, // 14: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
+	13, // 15: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	9,  // 16: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	8,  // 17: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
+	19, // 18: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	6,  // 19: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	33, // 20: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	7,  // 21: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	4,  // 22: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	1,  // 23: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	17, // 24: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 25: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	17, // 26: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	34, // 27: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	17, // 28: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	18, // 29: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	1,  // 30: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 31: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 32: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 33: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 34: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 35: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 36: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 37: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	35, // 38: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	16, // 39: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	36, // 40: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 41: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	35, // 42: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	16, // 43: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	37, // 44: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	36, // 45: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	17, // 46: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 47: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	1,  // 48: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 49: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	27, // 50: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	38, // 51: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	25, // 52: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	39, // 53: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	24, // 54: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	40, // 55: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	41, // 56: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	27, // 57: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	42, // 58: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	41, // 59: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	43, // 60: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	25, // 61: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	35, // 62: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	28, // 63: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	30, // 64: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	40, // 65: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	35, // 66: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	28, // 67: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	44, // 68: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	1,  // 69: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2865,6 +2941,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Draw)(nil),
 		(*Report_Overhead)(nil),
 		(*Report_RestoreWait)(nil),
+		(*Report_Preparation)(nil),
 		(*Report_MoveProgress)(nil),
 		(*Report_JobEnd)(nil),
 		(*Report_MissingResult)(nil),
@@ -2877,7 +2954,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,7 +47,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells, next.Dispatch, next.GrantedEpoch = task.StorageCells, task.Dispatch, task.GrantedEpoch
 	next.EngineFault = task.EngineFault
-	next.DeviceMask = task.DeviceMask
+	next.DeviceMask, next.PreparingEpoch = task.DeviceMask, task.PreparingEpoch
 	next.Recovery, next.FencedInstance = task.Recovery, task.FencedInstance
 	next.NeededBy, next.PipelineState = task.NeededBy, task.PipelineState
 	next.RequeueCount = task.RequeueCount

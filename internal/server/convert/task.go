@@ -76,6 +76,8 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		MeasuredEnergyWattHours: float64(ledger.GetMeasuredEnergy(task)) / microjoulesPerWattHour,
 		Prediction:              toAPIPrediction(task.Prediction),
 		CpuTime:                 toDuration(task.Usage.GetCpuTime()),
+		ThrottledTime:           toDuration(task.Usage.GetThrottledTime()),
+		Phase:                   computePhase(task),
 		DeviceIndexes:           ledger.ListDeviceIndexes(ledger.GetDeviceMask(task, task.Cell)),
 		PeakMemoryBytes:         task.Usage.GetPeakMemoryBytes(),
 		Verdict:                 convertVerdict(task.Verdict),
@@ -117,6 +119,18 @@ func ComputeState(task *ledgerpb.Task, now int64) umbrav1.TaskState {
 	default:
 		return umbrav1.TaskState_TASK_STATE_SUSPENDED
 	}
+}
+
+func computePhase(task *ledgerpb.Task) umbrav1.TaskPhase {
+	switch {
+	case !ledger.IsStarted(task):
+		return umbrav1.TaskPhase_TASK_PHASE_UNSPECIFIED
+	case ledger.HasJobExited(task):
+		return umbrav1.TaskPhase_TASK_PHASE_STORING
+	case task.PreparingEpoch == task.Epoch:
+		return umbrav1.TaskPhase_TASK_PHASE_PREPARING
+	}
+	return umbrav1.TaskPhase_TASK_PHASE_EXECUTING
 }
 
 var statusByState = [...]ledgerpb.Status{
