@@ -17,5 +17,14 @@ The options were compared by reasoning; only the chosen ones were built.
 
 A schedule with an artifact trigger costs one read of each shard in every round of 0.5 s, and a webhook one watch of each shard. Thousands of either have not been measured.
 
+Measured three times on `umbra dev` with three servers of 4 threads each, on a host of 32 cores with a load average of about 80. The tasks of the array were rejected at once.
+
+| Case | Best | Worst |
+| --- | --- | --- |
+| `schedule create` of an array of 10,000 tasks | 0.25 s | 0.51 s |
+| From the end of an upload until that run is submitted | 0.86 s | 1.80 s |
+| From the same upload until a local receiver in Python has all 10,000 events | 4.3 s | 5.2 s |
+| The latest start among 970 runs of 97 schedules that each occur every second | 0.50 s | 0.56 s |
+
 The deterministic simulation does not run the servers' loops. `recurrence/runs_test.go` therefore runs three rival leaders against a shard that loses a tenth of the calls or their responses.
 Its check fails if the shard ignores revisions.

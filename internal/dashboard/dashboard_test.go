@@ -96,6 +96,12 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	if text := evaluate[string](page, "document.body.textContent"); strings.Contains(text, clustertest.TenantName) || strings.Contains(text, "of 2 cells") {
 		t.Errorf("a tenant's page holds another tenant's or the fleet's data:\n%s", text)
 	}
+	if output, err := cluster.RunCommand(t, strings.Fields("schedule create nightly --tenant example --cron @yearly --power 1W --duration 1s --deadline 1h --synthetic")...); err != nil {
+		t.Fatal(output, err)
+	}
+	page.clickText("nav a", "Schedules")
+	page.waitForText("#lists", "@yearly (UTC)")
+	page.waitForText("#lists", "No webhook.")
 	evaluate[any](page, "fetch('fleet.json', {headers: {Authorization: 'Bearer ' + sessionStorage['umbra-token']}}).then((response) => document.title = response.status)")
 	page.waitUntil("document.title === '403'")
 	// The page sets its clock by this header.

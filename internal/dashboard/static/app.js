@@ -7,6 +7,7 @@ import { createElement, createHeading, formatRoute, getRoute, updateChildren } f
 import { createAttentionList, createAttentionPreview, createTotals } from "./fleet.js";
 import { formatClock, formatEnum } from "./format.js";
 import { FleetMap } from "./map.js";
+import { loadScheduleList } from "./schedules.js";
 import { loadTaskDetails } from "./task_details.js";
 import { createCloseLink, loadTaskList, loadTaskPreview, TASK_STATES } from "./tasks.js";
 
@@ -16,7 +17,7 @@ const MIN_REFRESH_MS = 2000, MAX_REFRESH_MS = 4000, REFRESH_FACTOR = 3;
 const STALE_MS = 3000;
 const FLEET_VIEWS = ["fleet", "cells"];
 const VIEWER_ROLES = ["ROLE_TENANT", "ROLE_APPROVER", "ROLE_OPERATOR"];
-const VIEW_LABELS = { fleet: "Fleet", cells: "Attention", tasks: "Tasks", slowed: "Slowed", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
+const VIEW_LABELS = { fleet: "Fleet", cells: "Attention", tasks: "Tasks", slowed: "Slowed", backlog: "Backlog", approvals: "Approvals", moves: "Moves", schedules: "Schedules" };
 
 const getElement = (id) => document.getElementById(id);
 const fleetMap = new FleetMap();
@@ -61,7 +62,7 @@ function showSignIn(message) {
   getElement("token").focus();
 }
 
-const listViews = () => Object.keys(VIEW_LABELS).filter((view) => !FLEET_VIEWS.includes(view) || viewer.isOperator);
+const listViews = () => Object.keys(VIEW_LABELS).filter((view) => (view === "schedules" ? viewer.tenant : !FLEET_VIEWS.includes(view) || viewer.isOperator));
 const getView = () => listViews().find((view) => view === getRoute().view) ?? listViews()[0];
 
 function showRoute() {
@@ -108,7 +109,7 @@ async function refreshPage() {
 // Each of the two loaders returns a function that shows what it has loaded.
 async function loadView(view, route) {
   if (view !== "fleet") {
-    const list = view === "cells" ? createAttentionList(await getFleet(), route) : await loadTaskList(viewer, view, route);
+    const list = view === "cells" ? createAttentionList(await getFleet(), route) : await (view === "schedules" ? loadScheduleList() : loadTaskList(viewer, view, route));
     return () => updateChildren(getElement("lists"), list);
   }
   // A search for slowed jobs reads every job if there is none.
