@@ -73,6 +73,7 @@ func (a *agent) advance() {
 	reading := a.cell.getReading()
 	a.core.SetReading(reading)
 	a.core.Advance(a.getTime())
+	a.checkGroundCell()
 	if a.draw.Power > reading.Power || a.draw.Heat > reading.Heat {
 		a.fleet.Failf("P2: %s draws %+v, but senses %+v", a.cell.name, a.draw, reading)
 	}
@@ -141,7 +142,7 @@ func (a *agent) openSession(target, relay *server) {
 	a.sendRequest(&agentpb.SessionRequest{Shard: uint32(c.shard.id), HeldRecords: heldRecords, Registrations: []*ledgerpb.Registration{{
 		AwaitsSchedule: true, Points: a.core.ListSavedPoints(),
 		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
-		Agent: addCapabilities(c.name, &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes}),
+		Agent: addCapabilities(c.name, &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes, IsGround: c.isGround()}),
 	}}})
 }
 

@@ -16,7 +16,9 @@ func (w *fleetWorkload) connectPlatforms() {
 		if byPlatform[c.platform] == nil {
 			byPlatform[c.platform] = &platformLinks{}
 		}
-		c.links, byHost[c.name] = byPlatform[c.platform], byPlatform[c.platform]
+		if c.links = byPlatform[c.platform]; !c.isGround() {
+			byHost[c.name] = c.links
+		}
 	}
 	w.network.FindHops = func(from, to string) []world.Hop {
 		switch source, target := byHost[from], byHost[to]; {
@@ -32,8 +34,9 @@ func (w *fleetWorkload) connectPlatforms() {
 	}
 }
 
-func (c *cell) injectSlowGroundLink(time.Duration) func() {
+func (c *cell) injectSlowGroundLink(duration time.Duration) func() {
 	w := c.fleet
+	c.links.ground.CappedUntil = w.Now() + duration
 	return impairLink(&c.links.ground, world.DrawOne(w.World, 50*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond),
 		world.DrawOne[int64](w.World, 0, 4_000, 16_000), world.DrawOne(w.World, 0, 1, 10))
 }

@@ -30,6 +30,8 @@ const (
 	WorkloadFleet Workload = "fleet"
 	// WorkloadEviction is WorkloadFleet with tasks that also compete for memory.
 	WorkloadEviction Workload = "eviction"
+	// WorkloadGround is WorkloadFleet with ground cells.
+	WorkloadGround Workload = "ground"
 	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
 	WorkloadContention Workload = "contention"
 )
@@ -83,8 +85,11 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}
 		faultDuration = 14 * time.Second
 		recoveryTimeout = 60 * time.Second
-	case WorkloadFleet, WorkloadEviction:
+	case WorkloadFleet, WorkloadEviction, WorkloadGround:
 		fleet := newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3))
+		if kind == WorkloadGround {
+			fleet.addGroundCells()
+		}
 		fleet.demandsMemory = kind == WorkloadEviction
 		cluster.workload = fleet
 		faultDuration = fleetFaultDuration

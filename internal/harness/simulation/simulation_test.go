@@ -117,6 +117,10 @@ func TestEvictionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadEviction, 100), "evictions")
 }
 
+func TestGroundWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadGround, 40), "steps with copies on the ground")
+}
+
 func TestContentionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadContention, 60), "evictions", "preemptions", "stop signals", "quotas set", "maintenance windows", "drains",
 		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")

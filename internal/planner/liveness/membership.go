@@ -48,7 +48,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 			record.Name, record.Platform, registration.Platform)
 	}
 	if other := m.findCellOfOtherKind(registration); other != nil {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q has ground=%t, but cell %q of platform %q is registered with ground=%t",
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q has ground=%t, but cell %q of platform %q is registered with ground=%t; to change that, drain and retire the platform's cells",
 			record.Name, registration.Agent.GetIsGround(), other.Name, record.Platform, ledger.IsGround(other.Record))
 	}
 	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {

@@ -73,7 +73,8 @@ func (m *Manager) hasConnectedHolder(object *ledgerpb.Object) bool {
 // cannotReceive reports whether a transfer to the cell would stall: it is quarantined, or its agent holds
 // the rate at zero because it has no sensor or its heat limit leaves nothing beside the safety share.
 func cannotReceive(now int64, cell *ledger.Cell) bool {
-	return ledger.IsQuarantined(cell.Record) || cell.Record.Agent.GetSensorLost() || cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0
+	return ledger.IsQuarantined(cell.Record) || cell.Record.Agent.GetSensorLost() ||
+		cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0 && !ledger.IsGround(cell.Record)
 }
 
 // CanTakeCopy reports whether the cell may be designated as a holder.
