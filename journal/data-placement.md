@@ -33,3 +33,13 @@ A reservation from those would idle the links. A meter has the true sizes, and i
 
 With the power at 90% as well, the goodput is 0.74, and at 120% it is 0.65. A job holds its power while its input arrives, which costs 8 to 9 points, and a platform of four cells often lacks the power beside the data.
 Staging an input before the reservation begins would recover the first.
+
+## Ingest
+
+| Option | Verdict |
+| --- | --- |
+| A call by which an agent creates any tenant's artifact | One compromised cell could then supply every tenant's images. |
+| The payload calls the servers, and then its agent | It fails out of contact, which is when most scenes arrive. |
+| A spool directory, with the tenant's token in each entry (chosen) | It needs no new call and no socket, survives every restart, and quotas and audits apply as for an upload. A token can expire in the spool. |
+
+The agent links the staged file into its store, and then makes the empty last call of an upload, which replicates, measures and commits as usual.

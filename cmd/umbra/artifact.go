@@ -17,7 +17,7 @@ import (
 
 func newArtifactCommand() *cobra.Command {
 	return addTenantFlag(newClientGroup("artifact", "Upload and manage the files that tasks use as inputs", "  umbra artifact upload scene.png",
-		newArtifactUploadCommand(), newArtifactImportCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()))
+		newArtifactUploadCommand(), newArtifactImportCommand(), newArtifactIngestCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()))
 }
 
 func newArtifactUploadCommand() *cobra.Command {
@@ -147,6 +147,8 @@ func printArtifact(command *cobra.Command, artifact *umbrav1.Artifact, err error
 		rows.addField("SHA-256", artifact.Sha256)
 		rows.addField("Labels", formatLabels(artifact.Labels))
 		rows.addField("Copies", strings.Join(artifact.Holders, ", "))
+		rows.addField("Ingested on", artifact.OriginCell)
+		rows.addField("Only on platform", artifact.OnlyPlatform)
 		rows.addField("Expires", formatTime(artifact.ExpiresAt))
 		rows.addField("Pinned until", formatTime(artifact.PinnedUntil))
 	})

@@ -42,6 +42,7 @@ func addTenantFlag(command *cobra.Command) *cobra.Command {
 type connection struct {
 	*client.Client
 	config *client.Config
+	token  string
 	// tenant belongs in the tenant field of requests. It is empty for "every tenant".
 	tenant   string
 	isTenant bool
@@ -115,7 +116,7 @@ func newConnection(config *client.Config, token, tenant string) (*connection, er
 		return nil, exitError{err, exitDenied}
 	}
 	opened, err := client.New(config, client.Options{Token: token})
-	return &connection{Client: opened, config: config, tenant: cmp.Or(tenant, claims.Tenant), isTenant: claims.Tenant != ""}, err
+	return &connection{Client: opened, config: config, token: token, tenant: cmp.Or(tenant, claims.Tenant), isTenant: claims.Tenant != ""}, err
 }
 
 // runConnected returns a RunE that passes run the result of connect, which is connectAsOperator or connectAsTenant.

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/spool"
 	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
@@ -179,6 +180,7 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Go(a.reportMeasurements)
 	a.goroutines.Go(a.watchCappedPrograms)
 	a.goroutines.Go(a.acceptTransfers)
+	a.goroutines.Go(a.runIngests)
 	a.goroutines.Go(a.startSessions)
 	if a.AwaitEngine != nil {
 		a.goroutines.Go(a.registerLateEngine)
@@ -233,6 +235,9 @@ func (a *agent) createCells(names []string) error {
 		c, err := newCell(a, name, platform, savedExits[name])
 		if err != nil {
 			return fmt.Errorf("open cell %s: %w", name, err)
+		}
+		if err := spool.Create(a.DataDirectory, name); err != nil {
+			a.Logger.Warn("the cell cannot ingest files", "cell", name, "error", err)
 		}
 		a.cells, a.cellsByName[name] = append(a.cells, c), c
 	}

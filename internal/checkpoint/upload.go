@@ -138,20 +138,27 @@ func (t transfer) receiveUpload(s *stream, upload *pb.Upload) (Snapshot, int64, 
 	if err != nil || stagedBytes < upload.Size {
 		return Snapshot{}, stagedBytes, err
 	}
+	snapshot, err := store.captureUpload(s.ctx, t.id, t.version, file, upload)
+	return snapshot, stagedBytes, err
+}
+
+// captureUpload stores the directory of file, a complete upload, as a version, and removes it unless that may succeed later.
+func (s *Store) captureUpload(ctx context.Context, id ObjectID, version Version, file *os.File, upload *pb.Upload) (Snapshot, error) {
+	directory := filepath.Dir(file.Name())
 	if err := verifyUpload(file, upload); err != nil {
-		return Snapshot{}, 0, errors.Join(err, os.RemoveAll(directory))
+		return Snapshot{}, errors.Join(err, os.RemoveAll(directory))
 	}
 	// A fixed time gives the same manifest on whichever replica stages the upload.
 	if err := os.Chtimes(file.Name(), time.Time{}, time.Unix(1, 0)); err != nil {
-		return Snapshot{}, 0, err
+		return Snapshot{}, err
 	}
 	source := NewSource(directory)
 	source.isDense = true
-	snapshot, err := store.Capture(s.ctx, CaptureRequest{Object: t.id, Version: t.version, Result: source})
+	snapshot, err := s.Capture(ctx, CaptureRequest{Object: id, Version: version, Result: source})
 	if err != nil {
-		return Snapshot{}, 0, err
+		return Snapshot{}, err
 	}
-	return snapshot, stagedBytes, os.RemoveAll(directory)
+	return snapshot, os.RemoveAll(directory)
 }
 
 // stagePart appends the announced part to file, and returns the file's size.

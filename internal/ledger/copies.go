@@ -56,17 +56,17 @@ func (s *State) HasCopy(replica *ledgerpb.Replica) bool {
 	return replica.GetVerified() && s.IsCurrent(replica)
 }
 
-// HasRequiredCopies reports whether the verified replicas make a version
+// HasRequiredCopies reports whether the verified replicas make a version of object
 // durable. The cell named source, which took the checkpoint, counts even while
 // it is evacuating; source may be empty.
-func (s *State) HasRequiredCopies(replicas []*ledgerpb.Replica, source string) bool {
+func (s *State) HasRequiredCopies(object *ledgerpb.Object, replicas []*ledgerpb.Replica, source string) bool {
 	var holders []string
 	for _, replica := range replicas {
 		if s.HasCopy(replica) {
 			holders = append(holders, replica.Cell)
 		}
 	}
-	return s.AreSufficientHolders(holders, source)
+	return s.AreSufficientHoldersOf(object, holders, source)
 }
 
 // AreSufficientHolders reports whether copies on the named cells would make a
@@ -89,4 +89,26 @@ func (s *State) AreSufficientHolders(holders []string, source string) bool {
 	}
 	return copyCount >= max(1, min(RequiredCopies, eligibleCount)) &&
 		len(platforms) >= min(RequiredPlatforms, len(s.durableCellCounts))
+}
+
+// AreSufficientHoldersOf is AreSufficientHolders for object. One with a home platform needs as many copies as that allows for, and no other platform.
+func (s *State) AreSufficientHoldersOf(object *ledgerpb.Object, holders []string, source string) bool {
+	if object.GetHomePlatform() == "" {
+		return s.AreSufficientHolders(holders, source)
+	}
+	copyCount := 0
+	for _, name := range holders {
+		if cell := s.cells.Get(name).Record; IsDurable(cell) && cell.Platform == object.HomePlatform {
+			copyCount++
+		}
+	}
+	return copyCount >= max(1, min(RequiredCopies, s.durableCellCounts[object.HomePlatform]))
+}
+
+// GetActiveOrigin returns the origin of an artifact if that is one of its active replicas, or "".
+func GetActiveOrigin(object *ledgerpb.Object) string {
+	if replica := FindReplica(object, object.OriginCell); replica != nil && !replica.Retiring {
+		return replica.Cell
+	}
+	return ""
 }

@@ -46,12 +46,12 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		return nil
 	}
 	isNewVersion := CompareVersions(object.Content, old.GetContent()) > 0
-	if isNewVersion && !s.IsReconciling() && !s.HasRequiredCopies(object.Replicas, findSourceCell(change, object.Id)) {
+	if isNewVersion && !s.IsReconciling() && !s.HasRequiredCopies(object, object.Replicas, findSourceCell(change, object.Id)) {
 		return fmt.Errorf("object %d: acknowledge sequence=%d: %w", object.Id, object.Content.Sequence, ErrInsufficientCopies)
 	}
 	for _, replica := range old.GetReplicas() {
 		isReleased := s.HasCopy(replica) && FindReplica(object, replica.Cell).GetGrant() != replica.Grant
-		if isReleased && !isNewVersion && !s.HasRequiredCopies(object.Replicas, "") {
+		if isReleased && !isNewVersion && !s.HasRequiredCopies(object, object.Replicas, "") {
 			return fmt.Errorf("object %d: release the copy on %q: %w", object.Id, replica.Cell, ErrInsufficientCopies)
 		}
 	}

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -32,5 +34,29 @@ func TestResultCopiesGoToThePlatformOfAPinnedConsumer(t *testing.T) {
 		if holders := s.listHolders(requestID); !slices.Equal(holders, s.listHolders(producers[0])) || s.state.Cell(holders[0]).Record.Platform != "p5" {
 			t.Errorf("holders of %s = %v, expected those of %s, on p5", requestID, holders, producers[0])
 		}
+	}
+}
+
+func TestPlatformOnlyArtifactIsRepairedOnItsPlatform(t *testing.T) {
+	s := newTestShard(t, 3, 4)
+	changeArtifact := func(command *pb.ArtifactCommand) *pb.Result {
+		command.Tenant, command.Name = "default", "raw"
+		return s.tryCommand(&pb.Command{Kind: &pb.Command_Artifact{Artifact: command}})
+	}
+	create := &pb.CreateArtifact{SizeBytes: 1000, Digest: "digest", OriginCell: "p1-c2", PlatformOnly: true}
+	artifact := changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Create{Create: create}}).Object
+	expectEqual(t, "first replica", artifact.Replicas[0].Cell, "p1-c2")
+	commit := &pb.CommitArtifact{Content: &pb.Content{Sequence: 1, ResultTree: []byte("tree"), ResultBytes: 1000}}
+	for index, replica := range artifact.Replicas {
+		commit.Receipts = append(commit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+		isAccepted := changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}).Refusal == pb.Refusal_REFUSAL_NONE
+		expectEqual(t, fmt.Sprint("acceptance of receipts: ", index+1), isAccepted, index == 2)
+	}
+
+	s.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "p1-c2", Draining: true}}})
+	s.advance(5 * second)
+	replicas := s.state.Object(artifact.Id).Replicas
+	if len(replicas) != 4 || slices.ContainsFunc(replicas, func(replica *pb.Replica) bool { return !strings.HasPrefix(replica.Cell, "p1-") }) {
+		t.Errorf("replicas = %v, expected the four cells of p1", replicas)
 	}
 }

@@ -30,7 +30,7 @@ func TestRestoreKeepsOutputsOfACheckpointThatLostTwoHolders(t *testing.T) {
 	s.completeResultFetches(task, earlier, later)
 
 	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
-	expectEqual(t, "the version has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id).Replicas, ""), true)
+	expectEqual(t, "the version has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id), s.state.Object(task.Id).Replicas, ""), true)
 }
 
 func TestRestoreAdoptsAnUncopiedVersionIfTwoDisksAreLost(t *testing.T) {

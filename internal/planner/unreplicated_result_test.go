@@ -21,7 +21,7 @@ func TestRestoreDoesNotRerunAJobWhoseResultHasOneCopy(t *testing.T) {
 	s.execute(newFinishCommand(false))
 
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
-	expectEqual(t, "the result has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id).Replicas, ""), true)
+	expectEqual(t, "the result has its copies", s.state.HasRequiredCopies(s.state.Object(task.Id), s.state.Object(task.Id).Replicas, ""), true)
 }
 
 func TestRestoreKeepsTheCheckpointIfTheResultIsNotCopied(t *testing.T) {
@@ -38,7 +38,7 @@ func TestRestoreKeepsTheCheckpointIfTheResultIsNotCopied(t *testing.T) {
 		object := s.state.Object(task.Id)
 		expectEqual(t, "reconciling", s.state.IsReconciling(), false)
 		expectEqual(t, "sequence of the content", object.Content.Sequence, 1)
-		expectEqual(t, "the checkpoint has its copies", s.state.HasRequiredCopies(object.Replicas, ""), true)
+		expectEqual(t, "the checkpoint has its copies", s.state.HasRequiredCopies(object, object.Replicas, ""), true)
 		expectEqual(t, "a request remains", slices.ContainsFunc(object.Replicas, func(replica *pb.Replica) bool { return replica.FetchingResult != nil }), false)
 	}
 }

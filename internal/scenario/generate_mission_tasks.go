@@ -80,8 +80,8 @@ func (w *missionWorkload) emitTasks(merger *eventMerger) {
 	}
 }
 
-func (w *missionWorkload) newScene(header Header, key TaskKey, byteCount float64, _ int) *Ingest {
-	return &Ingest{Header: header, Tenant: key.Tenant, Artifact: key.RequestID + "-scene", SizeBytes: w.scaleSize(byteCount)}
+func (w *missionWorkload) newScene(header Header, key TaskKey, byteCount float64, cellIndex int) *Ingest {
+	return &Ingest{Header: header, Tenant: key.Tenant, Artifact: key.RequestID + "-scene", SizeBytes: w.scaleSize(byteCount), Cell: w.Fleet.FormatCellName(cellIndex)}
 }
 
 // drawTemplate returns the same template for the same arguments.

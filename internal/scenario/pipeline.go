@@ -12,18 +12,26 @@ type Input struct {
 	Artifact string `json:"artifact,omitempty"`
 }
 
-// Ingest uploads an artifact of a tenant.
+// Ingest creates an artifact of a tenant.
 type Ingest struct {
 	Header
 	Tenant    string `json:"tenant"`
 	Artifact  string `json:"artifact"`
 	SizeBytes int64  `json:"size_bytes"`
+	// Cell is where the data originates. It is empty for an upload from the ground.
+	Cell string `json:"cell,omitempty"`
+	// PlatformOnly keeps every copy on the platform of Cell.
+	PlatformOnly bool `json:"platform_only,omitempty"`
 }
 
 func (*Ingest) getType() string { return "ingest" }
 
-func (i *Ingest) validate(*Fleet) error {
-	return errors.Join(checkPresent("tenant", i.Tenant), checkPresent("artifact", i.Artifact), checkPositive("size_bytes", float64(i.SizeBytes), 1e15))
+func (i *Ingest) validate(fleet *Fleet) error {
+	err := errors.Join(checkPresent("tenant", i.Tenant), checkPresent("artifact", i.Artifact), checkPositive("size_bytes", float64(i.SizeBytes), 1e15))
+	if i.Cell != "" || i.PlatformOnly {
+		err = errors.Join(err, checkCell("cell", i.Cell, fleet))
+	}
+	return err
 }
 
 // ListDependencies returns the request IDs that DependsOn and Inputs name. It may list one twice.

@@ -22,9 +22,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// artifactSequence is the sequence of an artifact's only version.
-const artifactSequence = 1
-
 type artifactService struct {
 	umbrav1.UnimplementedArtifactServiceServer
 	*dataRelay
@@ -90,6 +87,7 @@ func convertArtifact(object *ledgerpb.Object) *umbrav1.Artifact {
 		CreatedAt:   convert.ToTimestamp(object.CreatedAt),
 		ExpiresAt:   convert.ToTimestamp(max(object.ExpiresAt, object.PinnedUntil)),
 		PinnedUntil: convert.ToTimestamp(object.PinnedUntil),
+		OriginCell:  ledger.GetActiveOrigin(object), OnlyPlatform: object.HomePlatform,
 	}
 	for _, replica := range object.Replicas {
 		if replica.Verified {
@@ -107,6 +105,9 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	var checker convert.Checker
 	checker.CheckRange("size_bytes", request.SizeBytes, checkpoint.MaxTreeBytes)
 	labels := checker.ConvertArtifactLabels("labels", request.Labels)
+	if request.OriginCell != "" || request.PlatformOnly {
+		checker.CheckIdentifier("origin_cell", request.OriginCell)
+	}
 	digest, err := hex.DecodeString(request.Sha256)
 	if err != nil || len(digest) != sha256.Size {
 		checker.Fail("sha256", "is %.80q, expected %d hexadecimal digits", request.Sha256, 2*sha256.Size)
@@ -114,7 +115,10 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	create := &ledgerpb.CreateArtifact{IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest), Labels: labels}
+	create := &ledgerpb.CreateArtifact{
+		IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest), Labels: labels,
+		OriginCell: request.OriginCell, PlatformOnly: request.PlatformOnly,
+	}
 	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
 	if err != nil {
 		return nil, err
@@ -163,7 +167,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 // the replicas in the same order, so the parts meet on one cell.
 func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
 	request := checkpoint.UploadRequest{
-		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: peer.RelayPriority,
+		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.ArtifactVersion, Priority: peer.RelayPriority,
 		Size: object.ReservedBytes, Offset: offset, Data: data,
 	}
 	if _, err := hex.Decode(request.SHA256[:], []byte(object.Digest)); err != nil {
@@ -188,7 +192,7 @@ func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset
 
 func newCommitCommand(result checkpoint.UploadResult, measurement checkpoint.Measurement) *ledgerpb.ArtifactCommand {
 	commit := &ledgerpb.CommitArtifact{
-		Content:       &ledgerpb.Content{Sequence: artifactSequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
+		Content:       &ledgerpb.Content{Sequence: checkpoint.ArtifactVersion.Sequence, ResultTree: result.Tree.Digest[:], ResultBytes: result.Tree.Bytes},
 		UnpackedBytes: measurement.UnpackedBytes, ImageArchitecture: measurement.Architecture,
 	}
 	for _, receipt := range result.Receipts {

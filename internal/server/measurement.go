@@ -28,7 +28,7 @@ const (
 // same order, so the polls meet on one cell. The size is 0 if none answers.
 // hasTimedOut is then set if a holder has exceeded measurementPollTimeout, and so may answer later.
 func (s *dataRelay) pollMeasurement(ctx context.Context, artifact *storedObject, isImage bool) (_ checkpoint.Measurement, hasTimedOut bool) {
-	request := checkpoint.MeasurementRequest{Object: checkpoint.ObjectID(artifact.Id), Version: checkpoint.Version{Sequence: artifactSequence}, IsImage: isImage}
+	request := checkpoint.MeasurementRequest{Object: checkpoint.ObjectID(artifact.Id), Version: checkpoint.ArtifactVersion, IsImage: isImage}
 	for _, holder := range artifact.listPeers(func(replica *ledgerpb.Replica) bool {
 		isConnected := artifact.cells[replica.Cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED
 		return isConnected && (replica.Verified || artifact.Content == nil)

@@ -39,7 +39,11 @@ type Artifact struct {
 	// The content is a tar archive, plain or compressed with gzip, which a job sees as a directory.
 	IsDirectory bool `protobuf:"varint,9,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	// They select the schedules that the artifact triggers.
-	Labels        map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The cell on which it was ingested, while that is one of its replicas.
+	OriginCell string `protobuf:"bytes,440,opt,name=origin_cell,json=originCell,proto3" json:"origin_cell,omitempty"`
+	// If set, every copy is on this platform.
+	OnlyPlatform  string `protobuf:"bytes,441,opt,name=only_platform,json=onlyPlatform,proto3" json:"only_platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +148,20 @@ func (x *Artifact) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *Artifact) GetOriginCell() string {
+	if x != nil {
+		return x.OriginCell
+	}
+	return ""
+}
+
+func (x *Artifact) GetOnlyPlatform() string {
+	if x != nil {
+		return x.OnlyPlatform
+	}
+	return ""
+}
+
 type CreateArtifactRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -153,7 +171,11 @@ type CreateArtifactRequest struct {
 	// As in Artifact.
 	IsDirectory bool `protobuf:"varint,5,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	// Unless empty, they must equal those of an existing artifact.
-	Labels        map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// This cell gets the first copy, if it is in the artifact's shard and has the storage.
+	OriginCell string `protobuf:"bytes,440,opt,name=origin_cell,json=originCell,proto3" json:"origin_cell,omitempty"`
+	// Keeps every copy on the platform of origin_cell. The artifact is lost with that platform.
+	PlatformOnly  bool `protobuf:"varint,441,opt,name=platform_only,json=platformOnly,proto3" json:"platform_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +250,20 @@ func (x *CreateArtifactRequest) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *CreateArtifactRequest) GetOriginCell() string {
+	if x != nil {
+		return x.OriginCell
+	}
+	return ""
+}
+
+func (x *CreateArtifactRequest) GetPlatformOnly() bool {
+	if x != nil {
+		return x.PlatformOnly
+	}
+	return false
 }
 
 type CreateArtifactResponse struct {
@@ -803,7 +839,7 @@ var File_umbra_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x03\n" +
+	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x04\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -817,10 +853,13 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\fpinned_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vpinnedUntil\x12\x18\n" +
 	"\aholders\x18\b \x03(\tR\aholders\x12!\n" +
 	"\fis_directory\x18\t \x01(\bR\visDirectory\x127\n" +
-	"\x06labels\x18\x88\x04 \x03(\v2\x1e.umbra.v1.Artifact.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x1e.umbra.v1.Artifact.LabelsEntryR\x06labels\x12 \n" +
+	"\vorigin_cell\x18\xb8\x03 \x01(\tR\n" +
+	"originCell\x12$\n" +
+	"\ronly_platform\x18\xb9\x03 \x01(\tR\fonlyPlatform\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x02\n" +
 	"\x15CreateArtifactRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -828,7 +867,10 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\tR\x06sha256\x12!\n" +
 	"\fis_directory\x18\x05 \x01(\bR\visDirectory\x12D\n" +
-	"\x06labels\x18\x88\x04 \x03(\v2+.umbra.v1.CreateArtifactRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2+.umbra.v1.CreateArtifactRequest.LabelsEntryR\x06labels\x12 \n" +
+	"\vorigin_cell\x18\xb8\x03 \x01(\tR\n" +
+	"originCell\x12$\n" +
+	"\rplatform_only\x18\xb9\x03 \x01(\bR\fplatformOnly\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +

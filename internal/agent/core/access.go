@@ -18,6 +18,16 @@ func (c *Cell) HasResult(objectID uint64, digest []byte) bool {
 	return len(digest) > 0 && subtle.ConstantTimeCompare(digest, c.findObject(objectID).getRecord().GetContent().GetResultTree()) == 1
 }
 
+// FindArtifactID returns the id of the schedule's artifact with that name and digest, or 0.
+func (c *Cell) FindArtifactID(tenant, name, digest string) uint64 {
+	for _, o := range c.store.objects {
+		if record := o.getRecord(); record.GetName() == name && record.GetTenant() == tenant && record.GetDigest() == digest {
+			return record.Id
+		}
+	}
+	return 0
+}
+
 // SumReservedBytes returns the storage that the schedule's objects and instances reserve.
 func (c *Cell) SumReservedBytes() (byteCount int64) {
 	for _, o := range c.store.objects {

@@ -29,7 +29,11 @@ func (r *run) ingestArtifact(event *scenario.Ingest) {
 
 // createArtifact has the planner choose the artifact's replicas, and sends it to them once they know of that.
 func (r *run) createArtifact(key artifactKey, event *scenario.Ingest) {
-	create := &ledgerpb.CreateArtifact{SizeBytes: event.SizeBytes, Digest: fmt.Sprint(event.SizeBytes)}
+	if origin := r.cellsByName[event.Cell]; origin != nil && (!origin.isAlive || origin.getLinks().isOutOfContact) {
+		r.events.Push(r.now+uploadRetryDelay, func() { r.createArtifact(key, event) })
+		return
+	}
+	create := &ledgerpb.CreateArtifact{SizeBytes: event.SizeBytes, Digest: fmt.Sprint(event.SizeBytes), OriginCell: event.Cell, PlatformOnly: event.PlatformOnly}
 	switch result := r.changeArtifact(key, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}); {
 	case result.Refusal == ledgerpb.Refusal_REFUSAL_EXHAUSTED:
 		r.events.Push(r.now+uploadRetryDelay, func() { r.createArtifact(key, event) })

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"lukechampine.com/blake3"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/spool"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -34,10 +37,28 @@ func (l *load) sendIngest(ctx context.Context, event *scenario.Ingest) {
 	l.startCall(func() {
 		defer close(ended)
 		defer l.uploads.Delete(key)
-		if _, err := l.Operator.UploadArtifact(ctx, event.Tenant, event.Artifact, artifactContent{key}, event.SizeBytes, nil); err != nil && ctx.Err() == nil {
+		if err := l.createArtifact(ctx, event, artifactContent{key}); err != nil && ctx.Err() == nil {
 			l.AddError(fmt.Errorf("ingest artifact %q at %g s: %w", event.Artifact, event.At, err))
 		}
 	})
+}
+
+// createArtifact returns once the event's artifact is complete.
+func (l *load) createArtifact(ctx context.Context, event *scenario.Ingest, content io.ReaderAt) error {
+	if event.Cell == "" {
+		_, err := l.Operator.UploadArtifact(ctx, event.Tenant, event.Artifact, content, event.SizeBytes, nil)
+		return err
+	}
+	index := slices.IndexFunc(l.cluster.Processes, func(process *devcluster.Process) bool { return slices.Contains(process.Cells, event.Cell) })
+	if index < 0 {
+		return fmt.Errorf("no process on this host serves cell %q", event.Cell)
+	}
+	request := &spool.Request{Token: l.cluster.Config.SelectToken(event.Tenant), Tenant: event.Tenant, Name: event.Artifact, PlatformOnly: event.PlatformOnly}
+	entry, err := spool.Add(l.cluster.Processes[index].DataDirectory, event.Cell, request, io.NewSectionReader(content, 0, event.SizeBytes))
+	if err != nil {
+		return err
+	}
+	return entry.Wait(ctx)
 }
 
 // waitForInputs keeps a submission from overtaking the uploads and the submissions that it names.

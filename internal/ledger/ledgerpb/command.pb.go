@@ -1606,6 +1606,8 @@ type CreateArtifact struct {
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	IsDirectory   bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	Labels        []*Label               `protobuf:"bytes,520,rep,name=labels,proto3" json:"labels,omitempty"`
+	OriginCell    string                 `protobuf:"bytes,440,opt,name=origin_cell,json=originCell,proto3" json:"origin_cell,omitempty"`
+	PlatformOnly  bool                   `protobuf:"varint,441,opt,name=platform_only,json=platformOnly,proto3" json:"platform_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1666,6 +1668,20 @@ func (x *CreateArtifact) GetLabels() []*Label {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *CreateArtifact) GetOriginCell() string {
+	if x != nil {
+		return x.OriginCell
+	}
+	return ""
+}
+
+func (x *CreateArtifact) GetPlatformOnly() bool {
+	if x != nil {
+		return x.PlatformOnly
+	}
+	return false
 }
 
 type CommitArtifact struct {
@@ -1942,13 +1958,16 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\rUnpinArtifact\x12!\n" +
 	"\fpinned_until\x18\x01 \x01(\x03R\vpinnedUntil\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12/\n" +
-	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"\x98\x01\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"\xe0\x01\n" +
 	"\x0eCreateArtifact\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x12,\n" +
-	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\"\xcc\x01\n" +
+	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12 \n" +
+	"\vorigin_cell\x18\xb8\x03 \x01(\tR\n" +
+	"originCell\x12$\n" +
+	"\rplatform_only\x18\xb9\x03 \x01(\bR\fplatformOnly\"\xcc\x01\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12&\n" +

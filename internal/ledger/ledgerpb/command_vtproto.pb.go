@@ -1642,6 +1642,27 @@ func (m *CreateArtifact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.PlatformOnly {
+		i--
+		if m.PlatformOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.OriginCell) > 0 {
+		i -= len(m.OriginCell)
+		copy(dAtA[i:], m.OriginCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OriginCell)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IsDirectory {
 		i--
 		if m.IsDirectory {
@@ -2562,6 +2583,13 @@ func (m *CreateArtifact) SizeVT() (n int) {
 	}
 	if m.IsDirectory {
 		n += 2
+	}
+	l = len(m.OriginCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PlatformOnly {
+		n += 3
 	}
 	if len(m.Labels) > 0 {
 		for _, e := range m.Labels {
@@ -5902,6 +5930,58 @@ func (m *CreateArtifact) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirectory = bool(v != 0)
+		case 440:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginCell", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 441:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlatformOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlatformOnly = bool(v != 0)
 		case 520:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)

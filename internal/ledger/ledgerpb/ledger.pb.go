@@ -3441,6 +3441,10 @@ type Object struct {
 	ImageArchitecture string `protobuf:"bytes,520,opt,name=image_architecture,json=imageArchitecture,proto3" json:"image_architecture,omitempty"`
 	// One replica should be a ground cell, so that the result can be downloaded out of contact.
 	NeedsGroundCopy bool `protobuf:"varint,400,opt,name=needs_ground_copy,json=needsGroundCopy,proto3" json:"needs_ground_copy,omitempty"`
+	// The cell on which an artifact originates, or "".
+	OriginCell string `protobuf:"bytes,440,opt,name=origin_cell,json=originCell,proto3" json:"origin_cell,omitempty"`
+	// If set, the tenant has chosen to keep every copy on this platform.
+	HomePlatform string `protobuf:"bytes,441,opt,name=home_platform,json=homePlatform,proto3" json:"home_platform,omitempty"`
 	// Those of an artifact.
 	Labels []*Label `protobuf:"bytes,521,rep,name=labels,proto3" json:"labels,omitempty"`
 	// The sequence and the time of the transaction that completed an artifact with labels, or 0.
@@ -3611,6 +3615,20 @@ func (x *Object) GetNeedsGroundCopy() bool {
 		return x.NeedsGroundCopy
 	}
 	return false
+}
+
+func (x *Object) GetOriginCell() string {
+	if x != nil {
+		return x.OriginCell
+	}
+	return ""
+}
+
+func (x *Object) GetHomePlatform() string {
+	if x != nil {
+		return x.HomePlatform
+	}
+	return ""
 }
 
 func (x *Object) GetLabels() []*Label {
@@ -5546,7 +5564,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
 	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
-	"deviceMask\"\xbe\x06\n" +
+	"deviceMask\"\x86\a\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -5570,7 +5588,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fis_directory\x18Z \x01(\bR\visDirectory\x12&\n" +
 	"\x0eunpacked_bytes\x18\x96\x01 \x01(\x03R\runpackedBytes\x12.\n" +
 	"\x12image_architecture\x18\x88\x04 \x01(\tR\x11imageArchitecture\x12+\n" +
-	"\x11needs_ground_copy\x18\x90\x03 \x01(\bR\x0fneedsGroundCopy\x12,\n" +
+	"\x11needs_ground_copy\x18\x90\x03 \x01(\bR\x0fneedsGroundCopy\x12 \n" +
+	"\vorigin_cell\x18\xb8\x03 \x01(\tR\n" +
+	"originCell\x12$\n" +
+	"\rhome_platform\x18\xb9\x03 \x01(\tR\fhomePlatform\x12,\n" +
 	"\x06labels\x18\x89\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12*\n" +
 	"\x10arrival_sequence\x18\x8a\x04 \x01(\x04R\x0farrivalSequence\x12\x1e\n" +
 	"\n" +

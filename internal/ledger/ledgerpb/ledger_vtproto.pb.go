@@ -2973,6 +2973,24 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.HomePlatform) > 0 {
+		i -= len(m.HomePlatform)
+		copy(dAtA[i:], m.HomePlatform)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HomePlatform)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.OriginCell) > 0 {
+		i -= len(m.OriginCell)
+		copy(dAtA[i:], m.OriginCell)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OriginCell)))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.NeedsGroundCopy {
 		i--
 		if m.NeedsGroundCopy {
@@ -5730,6 +5748,14 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.NeedsGroundCopy {
 		n += 3
+	}
+	l = len(m.OriginCell)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HomePlatform)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.ImageArchitecture)
 	if l > 0 {
@@ -14468,6 +14494,70 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsGroundCopy = bool(v != 0)
+		case 440:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginCell", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginCell = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 441:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomePlatform", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HomePlatform = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 520:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImageArchitecture", wireType)

@@ -108,11 +108,14 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		if len(create.Labels) > 0 && !maps.Equal(ledger.ToLabelMap(existing.Labels), ledger.ToLabelMap(create.Labels)) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other labels", command.Name)
 		}
+		if existing.HomePlatform != "" && !create.PlatformOnly {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with copies on platform %q only", command.Name, existing.HomePlatform)
+		}
 		if existing.Content != nil && m.state.PredatesRestore(existing.Id) && m.countCellsWithoutInventory("") > 0 {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
 		if !m.hasNoCopy(existing) {
-			return m.renewArtifact(now, existing)
+			return m.renewArtifact(now, m.restoreOrigin(now, existing, create))
 		}
 	}
 	used := m.artifactUsage[command.Tenant]
@@ -129,8 +132,11 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		Id: m.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest, IsDirectory: create.IsDirectory,
 		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention, Labels: create.Labels,
 	}
+	if refusal := m.setOrigin(now, object, create); refusal != nil {
+		return refusal
+	}
 	m.addMissingReplicas(now, object, nil, "")
-	if !m.state.AreSufficientHolders(listActiveReplicas(object, ""), "") {
+	if !m.state.AreSufficientHoldersOf(object, listActiveReplicas(object, ""), "") {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
 	}
 	if existing != nil {

@@ -98,7 +98,7 @@ func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.
 			holders = append(holders, replica.Cell)
 		}
 	}
-	if !m.areSufficientHolders(holders, task) {
+	if !m.areSufficientHolders(object, holders, task) {
 		m.repairs.schedule(object.Id, 0)
 		return nil
 	}

@@ -76,7 +76,7 @@ func (m *Manager) addGroundReplica(now int64, object *ledgerpb.Object) {
 func (m *Manager) rankForGroundLink(object *ledgerpb.Object, replica *ledgerpb.Replica) int {
 	awaitsCopy := func(other *ledgerpb.Replica) bool { return other.IsGround && !other.Verified }
 	switch {
-	case replica.IsGround && object.Name != "" && object.Content == nil:
+	case replica.IsGround && object.Name != "" && object.Content == nil && ledger.GetActiveOrigin(object) == "":
 		return -1
 	case replica.IsGround:
 		return 2

@@ -28,7 +28,7 @@ func (m *Manager) acknowledgeHandoffPoint(now int64, task *ledgerpb.Task, object
 		return
 	}
 	holders := m.listPointHolders(object, point.Content, ledgerpb.Liveness_LIVENESS_CONNECTED)
-	if !m.areSufficientHolders(slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !isHealthy(m.state.Cell(name)) }), task) {
+	if !m.areSufficientHolders(m.state.Object(task.Id), slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !isHealthy(m.state.Cell(name)) }), task) {
 		return
 	}
 	for _, replica := range object.Replicas {

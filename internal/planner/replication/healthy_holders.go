@@ -25,9 +25,9 @@ func (m *Manager) selectCountedHolders(holders []string, task *ledgerpb.Task) []
 	return slices.DeleteFunc(slices.Clone(holders), isUncounted)
 }
 
-// areSufficientHolders reports whether copies on the named cells would acknowledge a version of task, which may be nil.
-func (m *Manager) areSufficientHolders(holders []string, task *ledgerpb.Task) bool {
-	if !m.state.AreSufficientHolders(holders, getOwnCell(task)) {
+// areSufficientHolders reports whether copies on the named cells would acknowledge a version of object. Its task may be nil.
+func (m *Manager) areSufficientHolders(object *ledgerpb.Object, holders []string, task *ledgerpb.Task) bool {
+	if !m.state.AreSufficientHoldersOf(object, holders, getOwnCell(task)) {
 		return false
 	}
 	counted := m.selectCountedHolders(holders, task)

@@ -115,7 +115,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
 		cost := m.computePlatformCost(now, platform, task, holders) + m.computeGroundCost(now, platform, holders) + m.computeLoadCost(now, platform, task, holders, offset)
-		if best != nil && cost >= bestCost {
+		if best != nil && cost >= bestCost || object.HomePlatform != "" && platform.Name != object.HomePlatform {
 			continue
 		}
 		for cellIndex := range uint64(len(platform.Cells)) {

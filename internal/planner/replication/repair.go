@@ -198,7 +198,7 @@ func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
 		}
 		holders = append(holders, replica.Cell)
 	}
-	return !hasObsoleteState(object) && !m.lacksGroundReplica(object, object.Replicas) && len(holders) <= ledger.RequiredCopies && m.state.AreSufficientHolders(holders, "")
+	return !hasObsoleteState(object) && !m.lacksGroundReplica(object, object.Replicas) && len(holders) <= ledger.RequiredCopies && m.state.AreSufficientHoldersOf(object, holders, "")
 }
 
 // PlanReplicas updates the replicas of object, a mutable record, for task, which
@@ -221,6 +221,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica)
 		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
+	ownCell = cmp.Or(ownCell, ledger.GetActiveOrigin(object))
 	if task.GetMove() == nil {
 		m.reactivateReplicas(now, object, task)
 		m.choosePartner(now, object, task)
@@ -273,13 +274,13 @@ func (m *Manager) countReachableCopies(object *ledgerpb.Object) (copyCount int) 
 // addMissingReplicas designates cells until the active replicas would make a version durable.
 func (m *Manager) addMissingReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
 	holders := listActiveReplicas(object, ownCell)
-	for !m.areSufficientHolders(holders, task) {
+	for !m.areSufficientHolders(object, holders, task) {
 		counted := m.selectCountedHolders(holders, task)
 		cell := m.ChooseHolder(now, object, task, counted)
 		if cell != nil && !m.isUsefulPlatform(counted, m.FindPlatformOf(cell.Name)) {
 			cell = nil
 		}
-		if ownCell != "" && (cell == nil || len(counted) > 1 && !m.hasRemoteHolder(task, append(counted[:len(counted):len(counted)], cell.Name))) {
+		if task != nil && ownCell != "" && (cell == nil || len(counted) > 1 && !m.hasRemoteHolder(task, append(counted[:len(counted):len(counted)], cell.Name))) {
 			cell = cmp.Or(m.chooseSilentHolder(now, object, task, counted), cell)
 		}
 		if cell == nil {
@@ -311,8 +312,8 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		others := slices.DeleteFunc(slices.Clone(object.Replicas), func(other *ledgerpb.Replica) bool {
 			return other == replica || other.Retiring
 		})
-		isSurplus := m.areSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
-			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(others) && m.hasSpareCopy(object, replica))
+		isSurplus := m.areSufficientHolders(object, listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
+			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(object, others) && m.hasSpareCopy(object, replica))
 		isSurplus = isSurplus && (!replica.IsGround || !m.lacksGroundReplica(object, others))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && replica.Cell != ledger.GetPartner(task) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
@@ -321,9 +322,9 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 }
 
 // hasRequiredConnectedCopies ignores the replicas on silent cells, whose disks may be gone.
-func (m *Manager) hasRequiredConnectedCopies(replicas []*ledgerpb.Replica) bool {
+func (m *Manager) hasRequiredConnectedCopies(object *ledgerpb.Object, replicas []*ledgerpb.Replica) bool {
 	isSilent := func(replica *ledgerpb.Replica) bool { return !lifecycle.IsConnected(m.state, replica.Cell) }
-	return m.state.HasRequiredCopies(slices.DeleteFunc(slices.Clone(replicas), isSilent), "")
+	return m.state.HasRequiredCopies(object, slices.DeleteFunc(slices.Clone(replicas), isSilent), "")
 }
 
 // isSoleMoveReceiver reports whether the replica is the only receiver of a move of task, which may be nil, and should

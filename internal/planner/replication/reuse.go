@@ -40,7 +40,7 @@ func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb
 	if old == nil {
 		return nil
 	}
-	if ledger.HasData(old.Content) && !m.state.HasRequiredCopies(old.Replicas, "") {
+	if ledger.HasData(old.Content) && !m.state.HasRequiredCopies(old, old.Replicas, "") {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the checkpoint of task %q lacks copies, and is being repaired", task.RequestId)
 	}
 	object := m.IncludeObject(transaction, task)

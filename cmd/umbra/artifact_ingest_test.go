@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/spool"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+)
+
+func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
+	shape := devcluster.NewShape(2, 3)
+	shape.ServerCount = 1
+	cluster := clustertest.Start(t, shape)
+	t.Setenv("UMBRA_CONFIG", cluster.ConfigPath)
+	t.Setenv("UMBRA_TOKEN", "")
+	t.Setenv("UMBRA_TENANT", "")
+	server, agent := cluster.FindProcess("server-0"), cluster.FindProcess("p1-c1")
+	scene := make([]byte, 5<<20)
+	rand.Read(scene)
+	path := writeTestFile(t, "scene", string(scene))
+	ingest := "artifact ingest --agent-dir " + agent.DataDirectory + " "
+	getArtifact := func(name string) *umbrav1.Artifact {
+		response, _ := umbrav1.NewArtifactServiceClient(cluster.Operator).GetArtifact(t.Context(), &umbrav1.GetArtifactRequest{Tenant: developmentTenant, Name: name})
+		return response.GetArtifact()
+	}
+	countOnOrigin := func(artifact *umbrav1.Artifact) int {
+		return len(slices.DeleteFunc(slices.Clone(artifact.Holders), func(cell string) bool { return !strings.HasPrefix(cell, "p1-") }))
+	}
+
+	server.Kill()
+	expectCommand(t, ingest+path, 0, "Staged scene")
+	agent.Kill()
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, agent.Start(t.Context()))
+	require.NoError(t, server.Start(t.Context()))
+	require.WaitUntil(t, "the spool is empty", func() bool { return len(require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))) == 0 })
+	if artifact := getArtifact("scene"); len(artifact.GetHolders()) != 3 || !slices.Contains(artifact.Holders, "p1-c1") || countOnOrigin(artifact) == 3 {
+		t.Errorf("artifact = %v, expected three copies on two platforms, one of them on p1-c1", artifact)
+	}
+	downloaded := filepath.Join(t.TempDir(), "scene")
+	expectCommand(t, "artifact download scene --output "+downloaded, 0)
+	if !bytes.Equal(require.Value(os.ReadFile(downloaded)), scene) {
+		t.Error("the download differs from the ingested file")
+	}
+
+	expectCommand(t, ingest+"--wait --platform-only --name raw "+downloaded, 0, "COMPLETE", "Only on platform: p1")
+	if artifact := getArtifact("raw"); len(artifact.Holders) != 3 || countOnOrigin(artifact) != 3 {
+		t.Errorf("holders = %v, expected the three cells of p1", artifact.Holders)
+	}
+	expectCommand(t, "artifact upload --name raw "+downloaded, exitFailure, `on platform "p1" only`)
+	expectCommand(t, ingest+"--wait --name empty "+writeTestFile(t, "empty", ""), 0, "COMPLETE")
+
+	expectCommand(t, ingest+"--wait "+writeTestFile(t, "scene", "other"), exitFailure, "exists with other content")
+	entries := require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))
+	if len(entries) != 1 || string(require.Value(os.ReadFile(entries[0].GetContentPath()))) != "other" {
+		t.Errorf("spool = %v, expected the refused file", entries)
+	}
+	expectCommand(t, "artifact ingest --agent-dir "+t.TempDir()+" "+downloaded, exitUsage, "not the data directory of an agent")
+}
