@@ -30,9 +30,10 @@ type fleetWorkload struct {
 	operationLatency time.Duration
 
 	// linkRate is in bytes a second.
-	linkRate      int64
-	demandsMemory bool
-	tenants       []string
+	linkRate         int64
+	demandsMemory    bool
+	hasManyPipelines bool
+	tenants          []string
 	// programEventDivisor divides the rates at which programs fail and request checkpoints.
 	programEventDivisor int
 
@@ -109,7 +110,10 @@ func (w *fleetWorkload) startLoad() []fault {
 		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), func() { w.submitRequest(r) })
 	}
 	for range world.DrawOne(w.World, 0, 1, 2) {
-		w.addPipeline()
+		w.addPipeline(3 * time.Second)
+	}
+	for index := 0; w.hasManyPipelines && index < 40; index++ {
+		w.addPipeline(20 * time.Millisecond)
 	}
 	clients := w.StartProcess(func() {})
 	clients.Repeat(500*time.Millisecond, w.checkDeadlines)

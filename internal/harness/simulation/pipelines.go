@@ -16,7 +16,7 @@ import (
 )
 
 // addPipeline schedules a group of tasks with random dependencies, and perhaps its cancellation.
-func (w *fleetWorkload) addPipeline() {
+func (w *fleetWorkload) addPipeline(submissionSpread time.Duration) {
 	first := w.addRequest()
 	tenant, group := first.key.Tenant, fmt.Sprint("group-", first.key.RequestId)
 	w.requests = append(w.requests, &request{key: submission.MakeGroupKey(tenant, group)})
@@ -28,7 +28,7 @@ func (w *fleetWorkload) addPipeline() {
 	for index, member := range members {
 		member.key.Tenant = tenant
 		dependencies := slices.DeleteFunc(slices.Clone(members[:index]), func(*request) bool { return w.DrawPercent(55) })
-		w.Schedule(startTime+w.DrawDuration(0, 3*time.Second), func() { w.submitMember(member, group, dependencies) })
+		w.Schedule(startTime+w.DrawDuration(0, submissionSpread), func() { w.submitMember(member, group, dependencies) })
 	}
 	if w.DrawPercent(30) {
 		w.Schedule(startTime+w.DrawDuration(0, 8*time.Second), func() { w.cancelGroup(tenant, group) })
@@ -44,6 +44,11 @@ func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*r
 	r.spec = w.drawSpec()
 	r.spec.Pipeline = &ledgerpb.Pipeline{Group: group}
 	r.spec.Deadline += world.DrawOne[int64](w.World, 0, 15_000, 15_000)
+	if w.hasManyPipelines {
+		// Only stages that share a deadline, and need no approval, are rejected together.
+		r.spec.Deadline, r.spec.Power = w.getTrueTime().Add(30*time.Second).UnixMilli(), min(r.spec.Power, approvalThreshold)
+		r.spec.MinPower = min(r.spec.MinPower, r.spec.Power)
+	}
 	for _, dependency := range dependencies {
 		r.spec.Pipeline.DependsOn = append(r.spec.Pipeline.DependsOn, dependency.key.RequestId)
 	}
@@ -111,6 +116,14 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 		c.counters["tasks rejected for a dependency"]++
 		if name := task.Decision.Dependency; !slices.Contains(pipeline.DependsOn, name) || !l.hasEverFailed(name) {
 			c.Failf("P1: %s was rejected for %q, which is no failed dependency", task.RequestId, name)
+		}
+	}
+	if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PIPELINE_DOES_NOT_FIT {
+		c.counters["tasks rejected with their pipeline"]++
+		if old.GetEpoch() > 0 || old.GetCell() != "" || slices.ContainsFunc(pipeline.DependsOn, func(name string) bool {
+			return slices.Contains(pipeline.BlockerIds, l.taskIDs[name]) && isLive(l.findTask(name))
+		}) {
+			c.Failf("%s was rejected with its pipeline, but had a cell or has a live dependency", task.RequestId)
 		}
 	}
 	if task.Status != ledgerpb.Status_STATUS_STARTED || old.GetStatus() == ledgerpb.Status_STATUS_STARTED {

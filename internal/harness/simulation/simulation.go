@@ -32,6 +32,8 @@ const (
 	WorkloadEviction Workload = "eviction"
 	// WorkloadGround is WorkloadFleet with ground cells.
 	WorkloadGround Workload = "ground"
+	// WorkloadPipelines is WorkloadFleet with more pipelines than the fleet can finish.
+	WorkloadPipelines Workload = "pipelines"
 	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
 	WorkloadContention Workload = "contention"
 )
@@ -85,12 +87,12 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}
 		faultDuration = 14 * time.Second
 		recoveryTimeout = 60 * time.Second
-	case WorkloadFleet, WorkloadEviction, WorkloadGround:
+	case WorkloadFleet, WorkloadEviction, WorkloadGround, WorkloadPipelines:
 		fleet := newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3))
 		if kind == WorkloadGround {
 			fleet.addGroundCells()
 		}
-		fleet.demandsMemory = kind == WorkloadEviction
+		fleet.demandsMemory, fleet.hasManyPipelines = kind == WorkloadEviction, kind == WorkloadPipelines
 		cluster.workload = fleet
 		faultDuration = fleetFaultDuration
 		recoveryTimeout = 90 * time.Second

@@ -121,6 +121,10 @@ func TestGroundWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadGround, 40), "steps with copies on the ground")
 }
 
+func TestPipelineWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadPipelines, 16), "tasks rejected with their pipeline", "dependencies met")
+}
+
 func TestContentionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadContention, 60), "evictions", "preemptions", "stop signals", "quotas set", "maintenance windows", "drains",
 		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
