@@ -61,6 +61,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Restarts and snapshots | [recovery-time](recovery-time.md) | `store` | Current |
 | Sessions and fencing over slow ground links | [slow-ground-links](slow-ground-links.md) | `agent`, `shard`, `planner/liveness` | Current |
 | Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
+| Pipeline stages out of contact | [stages-on-board](stages-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
 | Resumption and handoff out of contact | [grants-on-board](grants-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
 | One connection a cell, or one relay a platform | [agent-connections](agent-connections.md) | `shard` | Current |
 | The shard loop and its store | [shard-loop](shard-loop.md) | `shard` | Current |

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // taskInputNetwork is the inputs.Network of one task. It keeps what the servers answer in cell.inputSources, with which
@@ -42,4 +44,16 @@ func (n taskInputNetwork) LocateInputs(ctx context.Context, request *agentpb.Loc
 		c.mutex.Unlock()
 	}
 	return sources, err
+}
+
+// locateOwnResults returns the sources of the outputs in results, which this cell stores. Both are by task id.
+func (c *cell) locateOwnResults(results map[uint64]*ledgerpb.Content) map[uint64]*agentpb.InputSource {
+	sources := make(map[uint64]*agentpb.InputSource, len(results))
+	for id, content := range results {
+		sources[id] = &agentpb.InputSource{
+			ObjectId: id, Epoch: content.GetEpoch(), Sequence: content.GetSequence(), ResultTree: content.GetResultTree(),
+			Path: driver.OutputDirectoryName, Replicas: []*agentpb.InputHolder{{Cell: c.name}},
+		}
+	}
+	return sources
 }

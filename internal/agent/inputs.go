@@ -47,6 +47,9 @@ func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err e
 func (w *workspace) stageArrival(ctx context.Context, task *ledgerpb.Task) error {
 	w.cell.applyInput(func(int64) { w.isStagingArrival = true })
 	err := w.stageInputs(ctx, task)
+	if errors.Is(err, inputs.ErrPending) {
+		err = nil
+	}
 	if err != nil && w.usesTransitStorage {
 		w.staging.Release()
 		w.usesTransitStorage = false

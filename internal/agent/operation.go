@@ -24,7 +24,9 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationPrepare:
 		err = c.getWorkspace(operation.ID).prepareArrival(ctx, operation)
 	case core.OperationStart:
-		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
+		w := c.getWorkspace(operation.ID)
+		w.staging.ProducerSources = c.locateOwnResults(operation.ProducerResults)
+		result.Content, err = w.startInstance(ctx, operation.Task)
 	case core.OperationCapture:
 		c.releaseObsoletePoint(ctx, operation)
 		if operation.Original != nil {

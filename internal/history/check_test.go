@@ -335,6 +335,7 @@ var violatingHistories = []struct {
 		f.getJob(1).Grants = Grants{HandoffEpoch: 2, Partner: "p1-c0"}
 		f.events = append(f.events, JobEvent{TaskKey: jobKey, Version: Version{1, 3}, Kind: JobExited, Time: 12 * second, Cell: "p0-c0"})
 	}},
+	{RuleDependencyOrder, "stage commits ahead of its dependencies", func(f *fixture) { f.getJob(0).AwaitsDependencies = true }},
 	{RuleStaleCommit, "fenced instance checkpoints", func(f *fixture) { f.getJob(3).Checkpoint.Version = Version{1, 3} }},
 	{RuleStaleCommit, "fenced instance completes", func(f *fixture) { f.getEvent(JobExited, "p1-c0", Version{2, 3}).Epoch = 1 }},
 	{RuleUnissuedInstance, "start on another cell", func(f *fixture) { f.getEvent(JobStarted, "p1-c0", Version{2, 2}).Cell = "p1-c1" }},

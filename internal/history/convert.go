@@ -94,8 +94,9 @@ func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
 		Reservation: convertAll(task.Reservation, c.convertSegment), Lease: convertAll(task.Lease, c.convertSegment),
 		MoveTarget: task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
-		Grants:       Grants{task.Dispatch.GetResetEpoch(), task.Dispatch.GetHandoffEpoch(), task.Dispatch.GetPartnerCell()},
-		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task),
+		AwaitsDependencies: task.Dispatch.GetAwaitsDependencies(),
+		Grants:             Grants{task.Dispatch.GetResetEpoch(), task.Dispatch.GetHandoffEpoch(), task.Dispatch.GetPartnerCell()},
+		RequeueCount:       task.RequeueCount, Dependencies: c.listDependencies(task),
 		Checkpoint: convertCheckpoint(task.Checkpoint), Points: convertAll(task.RecoveryPoints, convertCheckpoint),
 	}
 }
@@ -112,7 +113,7 @@ func (c Converter) listDependencies(task *umbrav1.Task) []string {
 	if failed := task.Decision.GetReason().GetDependency(); failed != "" && task.State == umbrav1.TaskState_TASK_STATE_REJECTED {
 		return []string{failed}
 	}
-	if task.Spec.GetGroup() == "" || !new(c.ConvertStatus(task)).IsStarted() {
+	if task.Spec.GetGroup() == "" || task.Dispatch.GetAwaitsDependencies() || !new(c.ConvertStatus(task)).IsStarted() {
 		return nil
 	}
 	return listDeclaredDependencies(task.Spec)

@@ -13,3 +13,10 @@ func (t *taskChecker) checkEarliestStart(start *JobEvent) {
 		t.report(RuleUnrequestedChange, start.Time, "epoch %d started on %s %v before the earliest start", start.Epoch, start.Cell, lead)
 	}
 }
+
+// checkStageCommit checks that a stage that is dispatched behind its dependencies commits nothing before those have succeeded (P1).
+func (t *taskChecker) checkStageCommit(previous, revision *Revision) {
+	if previous.AwaitsDependencies && (revision.State == StateSucceeded || revision.GetResumePoint().Version != previous.GetResumePoint().Version) {
+		t.report(RuleDependencyOrder, revision.Received, "epoch %d saved a version or succeeded before its dependencies had succeeded", previous.Epoch)
+	}
+}

@@ -18,6 +18,7 @@ func (t *taskChecker) checkInstances() {
 	for _, revision := range t.Revisions {
 		t.checkEpoch(previous, revision)
 		t.checkGrantedEpoch(previous, revision)
+		t.checkStageCommit(previous, revision)
 		t.checkPoints(previous, revision)
 		t.checkCommittedOutputs(previous, revision)
 		t.checkEndedJob(previous, revision)

@@ -244,6 +244,8 @@ type TaskRecord struct {
 	// Dependencies has all of them while the task is started, and the one that it was rejected for.
 	Dependencies []string `json:"dependencies,omitempty"`
 	Grants       Grants   `json:"grants,omitzero"`
+	// AwaitsDependencies is set for a stage that is dispatched behind its dependencies. Its Dependencies are empty meanwhile.
+	AwaitsDependencies bool `json:"awaits_dependencies,omitempty"`
 }
 
 // Segment is a constant reservation over [Start, End).

@@ -14,7 +14,7 @@ func (t *taskChecker) checkCommittedOutputs(previous, revision *Revision) {
 // The report of an exit races with the ledger's decisions, so it has GracePeriod to commit.
 func (t *taskChecker) checkEndedJob(previous, revision *Revision) {
 	isDiscarded := revision.Epoch != previous.Epoch || revision.State == StatePending || revision.State == StateRejected
-	if !previous.IsStarted() || !isDiscarded || revision.State == StateCancelled || previous.IsHandoff(&revision.TaskRecord) && !t.hasEvent(JobStarted, revision.Epoch) {
+	if !previous.IsStarted() || previous.AwaitsDependencies || !isDiscarded || revision.State == StateCancelled || previous.IsHandoff(&revision.TaskRecord) && !t.hasEvent(JobStarted, revision.Epoch) {
 		return
 	}
 	exit := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobExited && event.Epoch == previous.Epoch })

@@ -30,7 +30,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), checkPhase(old, task)); err != nil {
+	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task)); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
@@ -83,9 +83,6 @@ func (s *State) checkPlacement(transaction *ledgerpb.Transaction, task *ledgerpb
 			return fmt.Errorf("a finished task holds a reservation or a move: %w", ErrMalformed)
 		}
 		return nil
-	}
-	if IsBlocked(task) && task.Cell != "" {
-		return fmt.Errorf("a task that waits for dependencies has the cell %q: %w", task.Cell, ErrMalformed)
 	}
 	if IsStarted(task) && task.Cell == "" {
 		return fmt.Errorf("a started task has no cell: %w", ErrMalformed)

@@ -83,7 +83,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	padding = lifecycle.ProfilePadding + p.limitPadding(task, padding-lifecycle.ProfilePadding)
 	demand := timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
-		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
+		Start: max(now, spec.EarliestStart, p.findProducersEnd(task)), LatestStart: Never, End: spec.Deadline, MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
 	if spec.ForbidSuspension {
 		demand.LatestStart = demand.Start

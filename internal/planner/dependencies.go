@@ -36,7 +36,9 @@ func (p *Planner) holdBlockedTask(now int64, task *ledgerpb.Task) bool {
 func (p *Planner) ReviewBlockedTask(now int64, old *ledgerpb.Task) {
 	task := lifecycle.CopyTask(old)
 	var displaced []*ledgerpb.Task
-	if !p.holdBlockedTask(now, task) {
+	if ledger.IsStarted(old) {
+		p.dependencies.HoldBlockedTask(now, task) // A dispatched stage keeps its instance.
+	} else if !p.holdBlockedTask(now, task) {
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	}
 	_ = p.committer.CommitTasks(now, append(displaced, task)...)

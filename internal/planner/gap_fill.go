@@ -25,6 +25,18 @@ func (p *Planner) findHorizon(now int64, cell *cellEntry) gaps.Horizon {
 	return gaps.FindHorizon(p.state, cell.Record.Platform, now)
 }
 
+// observeLinkPlans has the cells of each platform with a new plan visited, since its horizon may be open already.
+func (p *Planner) observeLinkPlans(change *ledger.Change) {
+	for _, setting := range change.Settings {
+		if name, isPlan := ledger.FindPlannedPlatform(setting); isPlan && p.fleet.platforms[name] != nil {
+			for _, cell := range p.fleet.platforms[name].members {
+				cell.gapFill = gapFill{}
+				p.fleet.markChanged(cell)
+			}
+		}
+	}
+}
+
 // findGapFillTime returns when fillGap next has work on the cell, or Never.
 func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
 	horizon := p.findHorizon(now, cell)
@@ -47,6 +59,7 @@ func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	}
 	if progress.position == 0 {
 		p.dispatchCellTasks(now, cell)
+		p.dispatchStages(now, cell, horizon)
 	}
 	for progress.position = max(now, progress.position); now >= horizon.FillsAt; {
 		steps := cell.Timeline.Steps(progress.position)
@@ -113,7 +126,7 @@ func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	if !p.findHorizon(now, cell).HasGap() {
 		return
 	}
-	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start}
+	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start, Producers: p.listProducers(task)}
 	if !lifecycle.IsImmediate(now, start) {
 		// The inputs are staged meanwhile, and free load may pull the start forward.
 		task.WorkTime = now

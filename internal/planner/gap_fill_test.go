@@ -105,3 +105,14 @@ func TestTaskThatExpiresInTheGapPostponesJobsWithSlack(t *testing.T) {
 		expectEqual(t, fmt.Sprint("uncovered work of ", task.RequestId), lifecycle.ComputeUncoveredWork(task), 0)
 	}
 }
+
+func TestNewPlanDispatchesRunningJobsAtOnce(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.submit("job", 100, hour, 2*hour)
+	s.advance(second)
+
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 2*second}, {Start: s.now + 60*second, BitsPerSecond: 1e9}}})
+	s.advance(second)
+
+	expectEqual(t, "has a partner", ledger.GetPartner(s.tasks["job"]) != "", true)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
@@ -24,7 +25,7 @@ func (p *Planner) packGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool
 			return true
 		case !p.committer.IsWithinCostLimit():
 			return false
-		case !slices.Contains(progress.missedIDs, w.id) && !p.dispatchByPostponing(now, w, cell):
+		case !slices.Contains(progress.missedIDs, w.id) && (p.backlog.waiters[w.id] != w || !p.dispatchTask(now, now, p.state.Task(w.id), cell, preemption.LevelDelay)):
 			progress.missedIDs = append(progress.missedIDs, w.id)
 		}
 	}
@@ -57,22 +58,23 @@ func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*wa
 	return waiters
 }
 
-// dispatchByPostponing gives the waiter's task an instance on the cell if no job there loses its deadline for it, and reports whether it has.
-func (p *Planner) dispatchByPostponing(now int64, w *waiter, cell *cellEntry) bool {
-	old := p.state.Task(w.id)
-	if p.committer.AddCost(1); p.backlog.waiters[w.id] != w || ledger.IsStarted(old) || !p.fleet.mayPostponeOn(now, old, cell) {
+// dispatchTask gives old an instance on the cell from earliestStart on, if it is pending and the jobs there can yield as far as level allows. It reports whether it has.
+func (p *Planner) dispatchTask(now, earliestStart int64, old *ledgerpb.Task, cell *cellEntry, level preemption.Level) bool {
+	if p.committer.AddCost(1); ledger.IsStarted(old) || !p.fleet.mayPostponeOn(now, old, cell) {
 		return false
 	}
-	_, isHeld := p.checkPolicy(old, w.owner)
+	owner := p.getTenant(old.Tenant)
+	_, isHeld := p.checkPolicy(old, owner)
 	if _, isBlocked := p.checkHost(old, cell); isHeld || isBlocked {
 		return false
 	}
 	plan := p.newCellPlan(now, cell)
-	if !plan.AddTask(old, now, p.classifyTask(old, w.owner), preemption.LevelDelay) {
+	if !plan.AddTask(old, earliestStart, p.classifyTask(old, owner), level) {
 		return false
 	}
 	p.scratch.retainLastPlan()
-	if plan = p.delayPlanForSaves(now, plan, old, preemption.LevelDelay); !p.canDispatch(now, old, cell, plan.Incoming[0].Start) {
+	plan = p.delayPlanForSaves(now, plan, old, level)
+	if start := plan.Incoming[0].Start; start < earliestStart || !p.canDispatch(now, old, cell, start) {
 		return false
 	}
 	nominee, task := p.nominateIncoming(now, plan, old), lifecycle.CopyTask(old)

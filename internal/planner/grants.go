@@ -9,9 +9,10 @@ import (
 
 // grantEpochs completes each new dispatch of the transaction with the epochs and the partner under which its job may continue
 // out of contact. A job with a device gets none, since its devices may differ after a reset, and the partner's have their holders.
+// A stage gets them once its dependencies have succeeded.
 func (p *Planner) grantEpochs(transaction *ledgerpb.Transaction) {
 	for _, task := range transaction.Tasks {
-		if dispatch := ledger.GetDispatch(task); dispatch == nil || dispatch.ResetEpoch != 0 || task.Spec.Resources != nil || ledger.HasJobExited(task) {
+		if dispatch := ledger.GetDispatch(task); dispatch == nil || dispatch.ResetEpoch != 0 || task.Spec.Resources != nil || ledger.HasJobExited(task) || ledger.IsBlocked(task) {
 			continue
 		}
 		resetEpoch := ledger.GetSuccessorEpoch(task)

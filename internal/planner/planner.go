@@ -40,6 +40,7 @@ const Never = timeline.Forever
 //
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
+	stages        stageIndex
 	state         *ledger.State
 	committer     *commit.Committer
 	replicas      *replication.Manager
@@ -145,6 +146,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 	if len(change.Quotas) > 0 || change.Policy.New != nil {
 		p.observeQuotas(change)
 	}
+	p.observeLinkPlans(change)
 	p.replicas.Observe(change)
 	p.liveness.Observe(change)
 	p.migrations.Observe(change)
@@ -158,6 +160,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)
+	p.followProducers(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	gaps.CompleteTransaction(p.state, transaction)
@@ -175,6 +178,7 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	}
 	p.fleet.replaceTask(old, task)
 	p.margins.ReplaceTask(old, task)
+	p.stages.replaceTask(old, task)
 	if old != nil && ledger.IsRevocable(old) {
 		p.revocableCount--
 	}

@@ -83,7 +83,7 @@ func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobE
 
 // recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
 func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitReport) *ledgerpb.Result {
-	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	old, refusal := p.findUnblockedInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
 	}
@@ -156,7 +156,7 @@ func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 // acknowledgeCheckpoint commits a checkpoint with its outputs, or records a recovery point. The final
 // checkpoint of a move commits together with the transfer, or aborts a move that would cost the deadline.
 func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
-	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	old, refusal := p.findUnblockedInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
 	}

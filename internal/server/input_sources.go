@@ -76,6 +76,9 @@ func (s *inputService) LocateInputs(ctx context.Context, request *agentpb.Locate
 }
 
 func (s *inputService) locateInput(ctx context.Context, request *agentpb.LocateInputsRequest, task *ledgerpb.Task, shard uint32, input *ledgerpb.Input) (*agentpb.InputSource, error) {
+	if input.Task != "" && ledger.AwaitsProducer(task, input.TaskId) {
+		return &agentpb.InputSource{IsPending: true}, nil
+	}
 	var object *storedObject
 	var err error
 	source := &agentpb.InputSource{Path: checkpoint.ArtifactPath}

@@ -151,7 +151,9 @@ type InputSource struct {
 	// Cells of the caller's platform that have asked for the same content earlier.
 	Caches []*InputHolder `protobuf:"bytes,7,rep,name=caches,proto3" json:"caches,omitempty"`
 	// The cells with a verified copy, nearest first.
-	Replicas      []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The input is the result of one of Dispatch.producers, which only the task's own cell can have. No other field is set.
+	IsPending     bool `protobuf:"varint,420,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *InputSource) GetReplicas() []*InputHolder {
 	return nil
 }
 
+func (x *InputSource) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 type InputHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -315,7 +324,7 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\vfirst_index\x18\x04 \x01(\rR\n" +
 	"firstIndex\"J\n" +
 	"\x14LocateInputsResponse\x122\n" +
-	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\x9d\x02\n" +
+	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\xbd\x02\n" +
 	"\vInputSource\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -325,7 +334,9 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\tR\x04path\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\tR\x06sha256\x120\n" +
 	"\x06caches\x18\a \x03(\v2\x18.umbra.agent.InputHolderR\x06caches\x124\n" +
-	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicasJ\x04\b\t\x10\n" +
+	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicas\x12\x1e\n" +
+	"\n" +
+	"is_pending\x18\xa4\x03 \x01(\bR\tisPendingJ\x04\b\t\x10\n" +
 	"J\x04\b\x14\x10\x15\"Y\n" +
 	"\vInputHolder\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +

@@ -89,7 +89,7 @@ func (c *Cell) advanceCommit(j *job) {
 		c.startCapture(j)
 	}
 	switch {
-	case !pending.isCaptured:
+	case !pending.isCaptured || ledger.IsBlocked(j.task):
 	case pending.level == levelLocal:
 		pending.receipts = []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())}
 		c.reportCommit(j)

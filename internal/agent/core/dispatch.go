@@ -24,14 +24,18 @@ type backfill struct {
 // isStartDue reports whether the instance that the job's record names is to be created. A job that was handed off needs a lease.
 func (c *Cell) isStartDue(j *job) bool {
 	dispatch := ledger.GetDispatch(j.task)
+	if !c.haveProducersSucceeded(j) {
+		return false
+	}
 	return dispatch == nil || j.task.Phase == ledger.PhaseSaving || j.earlyEpoch == j.task.Epoch ||
 		(j.claim == nil || j.claim.offered == nil) && c.isDue(j, dispatch.Start-startLead-c.clockOffset)
 }
 
 // stageInputs fetches the inputs of a job whose start is not due, while their holders are reachable.
 func (c *Cell) stageInputs(j *job) {
-	if j.prepared == nil && len(j.task.Spec.Inputs) > 0 && (j.claim == nil || j.claim.offered == nil || c.hasCapacityForHandoff(j)) {
-		j.prepared, j.directoryOwner = &ledgerpb.Content{}, j.task
+	producerCount := len(ledger.GetProducers(j.task))
+	if (j.prepared == nil || producerCount < j.preparedProducerCount) && len(j.task.Spec.Inputs) > 0 && (j.claim == nil || j.claim.offered == nil || c.hasCapacityForHandoff(j)) {
+		j.prepared, j.directoryOwner, j.preparedProducerCount = &ledgerpb.Content{}, j.task, producerCount
 		c.startJobOperation(j, &Operation{Kind: OperationPrepare})
 	}
 }
@@ -73,7 +77,7 @@ func (c *Cell) mayTakeLease(j *job) bool {
 	switch {
 	case j.hasEnded || j.phase == phaseExited || j.isPausedForMove() || j.isHeldForMove():
 		return false
-	case j.phase == phaseAbsent && j.operation != nil, c.stored.isRestored && j.claim == nil:
+	case j.phase == phaseAbsent && (j.operation != nil || !c.haveProducersSucceeded(j)), c.stored.isRestored && j.claim == nil:
 		return false
 	case j.claim != nil && j.claim.offered != nil:
 		return ledger.MayBackfill(j.claim.offered) && (j.phase != phaseAbsent || c.hasCapacityForHandoff(j))

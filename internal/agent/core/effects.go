@@ -141,6 +141,8 @@ type Operation struct {
 	MinimizesBytes bool
 	// Retained, if set, is an older version that a check does not delete.
 	Retained *ledgerpb.Content
+	// ProducerResults holds, by task id, the stored results that a start uses as inputs, although the ledger lacks them.
+	ProducerResults map[uint64]*ledgerpb.Content
 	// Claim is what a sync makes durable, or the release that an offer follows.
 	Claim    *ledgerpb.Claim
 	Offer    *ledgerpb.HandoffOffer

@@ -169,6 +169,7 @@ func (c *Cell) sealExit(j *job) {
 	}
 	j.exit.Claim = j.claim.getRecord()
 	c.effects.SaveExit(j.exit)
+	c.wakeStages(j)
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED
 	if j.exit.Interrupted {
 		kind = umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED

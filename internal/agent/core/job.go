@@ -41,6 +41,8 @@ type job struct {
 	directoryOwner *ledgerpb.Task
 	// prepared is the newest version written to those directories ahead of a move to this cell. It is empty if only the inputs are staged.
 	prepared *ledgerpb.Content
+	// preparedProducerCount counts the producers whose results the last staging has left out.
+	preparedProducerCount int
 	// isUnpackingArrival is set while operation unpacks inputs in the storage of a version in transit; see AdmitArrivalUnpacking.
 	isUnpackingArrival bool
 
@@ -316,7 +318,8 @@ func (c *Cell) startInstance(j *job) {
 		c.reportRestoreWait(j)
 	case c.isDue(j, j.retry.retryAt):
 		j.directoryOwner = j.task
-		c.startJobOperation(j, &Operation{Kind: OperationStart})
+		results, _ := c.findProducerResults(j)
+		c.startJobOperation(j, &Operation{Kind: OperationStart, ProducerResults: results})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -38,12 +39,18 @@ func startGapCluster(t *testing.T) gapCluster {
 	path := filepath.Join(t.TempDir(), "scene")
 	require.NoError(t, os.WriteFile(path, []byte("pixels\n"), 0o600))
 	require.Value(c.RunCommand(t, "artifact", "upload", "--tenant", clustertest.TenantName, path))
+	connection := require.Value(client.New(&client.Config{Endpoints: []string{c.Config.SimulatorEndpoint}, CAFile: c.Config.CAFile}, client.Options{Token: c.Config.OperatorToken}))
+	t.Cleanup(func() { connection.Close() })
+	started := gapCluster{c, umbrav1.NewSimulatorServiceClient(connection)}
+	started.announceGap(t)
+	return started
+}
+
+// announceGap plans a gap whose dispatch has begun.
+func (c gapCluster) announceGap(t *testing.T) {
 	require.Value(c.Operator.Fleet.SetLinkPlan(t.Context(), &umbrav1.SetLinkPlanRequest{Platform: "p0", GroundLink: []*umbrav1.LinkStep{
 		{Start: timestamppb.New(time.Now().Add(10 * time.Minute))}, {Start: timestamppb.New(time.Now().Add(7 * time.Hour)), BitsPerSecond: 1e9},
 	}}))
-	connection := require.Value(client.New(&client.Config{Endpoints: []string{c.Config.SimulatorEndpoint}, CAFile: c.Config.CAFile}, client.Options{Token: c.Config.OperatorToken}))
-	t.Cleanup(func() { connection.Close() })
-	return gapCluster{c, umbrav1.NewSimulatorServiceClient(connection)}
 }
 
 func (c gapCluster) setLinksDown(t *testing.T, isDown bool) {
@@ -123,4 +130,35 @@ func TestJobWithAnInputIsHandedOffOutOfContact(t *testing.T) {
 	c.FindProcess(gapSourceCell).Kill()
 
 	c.finishOnBoard(t, task.Dispatch.PartnerCell, task.Dispatch.HandoffEpoch)
+}
+
+func TestStagesFollowEachOtherOutOfContact(t *testing.T) {
+	c := startGapCluster(t)
+	first := newSpec("touch started; until [ -e proceed ]; do sleep 0.1; done; echo first > text")
+	second := newSpec("cat /umbra/inputs/first/text /umbra/inputs/scene > text", "scene")
+	last := newSpec("cat /umbra/inputs/second/text; touch finished")
+	// The first stage is expected to end in the planned gap.
+	first.Duration, first.OutputPaths, first.Cells = durationpb.New(15*time.Minute), []string{"text"}, []string{gapSourceCell}
+	second.Inputs, second.OutputPaths = append(second.Inputs, &umbrav1.Input{Task: "first"}), []string{"text"}
+	last.Inputs = []*umbrav1.Input{{Task: "second"}}
+	for index, spec := range []*umbrav1.TaskSpec{first, second, last} {
+		spec.Group = "pipeline"
+		require.Value(c.Tenant.Submit(t.Context(), []string{"first", "second", "job"}[index], spec))
+	}
+	stateDirectory := filepath.Dir(c.waitForFile(t, gapSourceCell, "jobs/*/state/started"))
+	c.announceGap(t)
+	require.WaitUntil(t, "the last stage is dispatched", func() bool {
+		return require.Value(c.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "job"})).Task.Dispatch.GetAwaitsDependencies()
+	})
+	c.waitForFile(t, gapSourceCell, "inputs/*/content")
+	c.setLinksDown(t, true)
+	c.waitForFile(t, gapSourceCell, "schedule-v1")
+
+	require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "proceed"), nil, 0o600))
+
+	c.waitForFile(t, gapSourceCell, "jobs/*/state/finished")
+	c.setLinksDown(t, false)
+	if task := c.finishTask(t, "job", "first\npixels\n"); task.Epoch != 1 {
+		t.Errorf("epoch = %d, expected that of the dispatch", task.Epoch)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,14 @@ const (
 	unpackedName = "files"
 )
 
+// ErrPending means that every input is staged, except the results of dependencies that have yet to succeed.
+var ErrPending = errors.New("an input is the result of an unfinished task")
+
 // Staging is the inputs of one task on one cell. Only GetReceivedBytes may be called concurrently with another method.
 type Staging struct {
+	// ProducerSources holds, by task id, the results on this cell that replace the sources with IsPending.
+	ProducerSources map[uint64]*agentpb.InputSource
+
 	cache   *Cache
 	network Network
 	// mountPoints holds an empty file or directory for each input. It is in the cache, so that a job sees one file system.
@@ -53,6 +60,13 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 	if s.entries == nil {
 		s.entries, s.sources, s.archives = make([]*entry, len(inputs)), make([]string, len(inputs)), make([]measuredArchive, len(inputs))
 	}
+	for index, input := range inputs {
+		if source := s.ProducerSources[input.TaskId]; source != nil && s.entries[index] == nil {
+			if err := s.stageInput(ctx, task, index, source); err != nil {
+				return fmt.Errorf("input %q: %w", input.Task, err)
+			}
+		}
+	}
 	err := s.visitInputs(ctx, task, s.measureInput, func(index int) bool { return isArchive(inputs[index]) && s.archives[index].size == nil })
 	if err != nil {
 		return err
@@ -69,6 +83,9 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 		return s.Stage(ctx, task, job, reserveBytes)
 	} else if err != nil {
 		return err
+	}
+	if slices.Contains(s.entries, nil) {
+		return ErrPending
 	}
 	job.InputSources, job.InputCacheDirectory = map[string]string{}, s.cache.directory
 	for index, input := range inputs {
@@ -107,7 +124,7 @@ func (s *Staging) visitInputs(ctx context.Context, task *ledgerpb.Task, visit in
 		var fetches errgroup.Group
 		fetches.SetLimit(maxConcurrentFetches)
 		for offset, source := range sources {
-			if index := first + offset; isSelected(index) {
+			if index := first + offset; isSelected(index) && !source.IsPending {
 				fetches.Go(func() error {
 					if err := visit(ctx, task, index, source); err != nil {
 						return fmt.Errorf("input %q: %w", cmp.Or(inputs[index].Artifact, inputs[index].Task), err)

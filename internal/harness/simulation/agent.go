@@ -238,6 +238,7 @@ func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
 	a.fleet.Logf("%s: %s epoch %d: %v", a.cell.name, event.RequestId, event.Epoch, event.Kind)
 	a.checkDispatchedStart(event)
 	a.checkHandoffStart(event)
+	a.observeStageEvent(event)
 }
 
 // SaveExit implements core.Effects. A crash may precede the write.

@@ -138,6 +138,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "ground gap", inject: onCell((*cell).injectGroundGap), isOnCells: true},
 		{name: "announced gap", inject: onCell((*cell).injectAnnouncedGap), isOnCells: true},
 		{name: "failure in a gap", inject: onCell((*cell).injectFailureInGap), isOnCells: true},
+		{name: "pipeline in a gap", inject: onCell((*cell).injectPipelineInGap), isOnCells: true},
 		{name: "crosslink gap", inject: onCell((*cell).injectCrosslinkGap), isOnCells: true},
 		{name: "cell disk full", inject: onCell((*cell).injectFullDisk), isOnCells: true},
 		{name: "cell disk stall", inject: onCell((*cell).injectDiskStall), isOnCells: true},

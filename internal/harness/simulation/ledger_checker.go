@@ -38,6 +38,9 @@ type ledgerChecker struct {
 	committedDigests map[string]bool
 	// stagedOutputs holds every output of any instance, by its digest.
 	stagedOutputs map[string]*umbrav1.Output
+	// exitedEpochs holds the epoch of each request's last success on a cell, and readEpochs those of its dependencies at the start of a dispatched stage.
+	exitedEpochs map[string]uint64
+	readEpochs   map[versionKey]map[string]uint64
 	// holders lists the cells that have stored a version and have not deleted it. A
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
@@ -70,6 +73,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
+		exitedEpochs: map[string]uint64{}, readEpochs: map[versionKey]map[string]uint64{},
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
 		openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
@@ -270,6 +274,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkResult(old, task)
 		l.checkCollection(old, task)
 		l.checkGrants(old, task)
+		l.checkStage(old, task)
 		l.checkCheckpoint(old, task)
 	}
 	if l.contention != nil {

@@ -35,14 +35,17 @@ func (w *fleetWorkload) addPipeline(submissionSpread time.Duration) {
 	}
 }
 
-// submitMember submits a request once its dependencies are acknowledged.
-func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*request) {
+// submitMember submits a request once its dependencies are acknowledged. platforms, if any, replace those of its spec.
+func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*request, platforms ...string) {
 	if slices.ContainsFunc(dependencies, func(dependency *request) bool { return !dependency.isAcknowledged }) {
-		w.retryLater("a dependent submission", func() { w.submitMember(r, group, dependencies) })
+		w.retryLater("a dependent submission", func() { w.submitMember(r, group, dependencies, platforms...) })
 		return
 	}
 	r.spec = w.drawSpec()
 	r.spec.Pipeline = &ledgerpb.Pipeline{Group: group}
+	if platforms != nil {
+		r.spec.Platforms, r.spec.Deadline = platforms, r.spec.Deadline+15_000
+	}
 	r.spec.Deadline += world.DrawOne[int64](w.World, 0, 15_000, 15_000)
 	if w.hasManyPipelines {
 		// Only stages that share a deadline, and need no approval, are rejected together.
@@ -136,7 +139,7 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 		c.counters["dependencies met"]++
 		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && l.hasEverFailed(name) {
 			c.counters["failed dependencies tolerated"]++
-		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED {
+		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED && len(task.Dispatch.GetProducers()) == 0 {
 			c.Failf("%s started while its dependency %s has %v", task.RequestId, name, status)
 		}
 	}

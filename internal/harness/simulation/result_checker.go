@@ -19,7 +19,7 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	if ledger.IsStopping(task) && !ledger.IsStopping(old) {
 		l.cluster.counters["stops that await their cell"]++
 	}
-	if !ledger.HasJobExited(old) || isHandoff(old, task) && ledger.HasJobExited(task) || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
+	if !ledger.HasJobExited(old) || ledger.IsBlocked(old) || isHandoff(old, task) && ledger.HasJobExited(task) || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
 		return
 	}
 	l.cluster.counters["revisions after a job's end"]++

@@ -110,7 +110,7 @@ func TestFleetWorkload(t *testing.T) {
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
 		"dependencies met", "tasks rejected for a dependency", "tasks requeued", "delayed attempts", "starts after an approval",
 		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused",
-		"fault: slow ground link", "fault: crosslink gap", "neighbors vouched for", "tasks kept on resumption", "handoffs adopted", "resumptions adopted")
+		"fault: slow ground link", "fault: crosslink gap", "neighbors vouched for", "tasks kept on resumption", "handoffs adopted", "resumptions adopted", "stages committed behind their producers")
 }
 
 func TestEvictionWorkload(t *testing.T) {

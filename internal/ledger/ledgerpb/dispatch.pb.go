@@ -34,7 +34,9 @@ type Dispatch struct {
 	// The next one is that under which partner may continue it after a handoff.
 	ResetEpoch uint64 `protobuf:"varint,3,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
 	// Another cell of the platform, or empty.
-	Partner       string `protobuf:"bytes,4,opt,name=partner,proto3" json:"partner,omitempty"`
+	Partner string `protobuf:"bytes,4,opt,name=partner,proto3" json:"partner,omitempty"`
+	// For a blocked task, the instances on its cell from whose results it starts, until the ledger has committed those.
+	Producers     []*Producer `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,17 +99,81 @@ func (x *Dispatch) GetPartner() string {
 	return ""
 }
 
+func (x *Dispatch) GetProducers() []*Producer {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+// Producer is the instance of a dependency.
+type Producer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TaskId        uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Producer) Reset() {
+	*x = Producer{}
+	mi := &file_ledger_ledgerpb_dispatch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Producer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Producer) ProtoMessage() {}
+
+func (x *Producer) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_dispatch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Producer.ProtoReflect.Descriptor instead.
+func (*Producer) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_dispatch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Producer) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+func (x *Producer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_ledger_ledgerpb_dispatch_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"q\n" +
+	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"\xa7\x01\n" +
 	"\bDispatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
 	"resetEpoch\x12\x18\n" +
-	"\apartner\x18\x04 \x01(\tR\apartnerB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\apartner\x18\x04 \x01(\tR\apartner\x124\n" +
+	"\tproducers\x18\x05 \x03(\v2\x16.umbra.ledger.ProducerR\tproducers\"9\n" +
+	"\bProducer\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_dispatch_proto_rawDescOnce sync.Once
@@ -121,16 +187,18 @@ func file_ledger_ledgerpb_dispatch_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_dispatch_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_ledger_ledgerpb_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_ledger_ledgerpb_dispatch_proto_goTypes = []any{
 	(*Dispatch)(nil), // 0: umbra.ledger.Dispatch
+	(*Producer)(nil), // 1: umbra.ledger.Producer
 }
 var file_ledger_ledgerpb_dispatch_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: umbra.ledger.Dispatch.producers:type_name -> umbra.ledger.Producer
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_dispatch_proto_init() }
@@ -144,7 +212,7 @@ func file_ledger_ledgerpb_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_dispatch_proto_rawDesc), len(file_ledger_ledgerpb_dispatch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,7 +75,7 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 // move only saves the task's state. displaced holds the next revisions of the tasks
 // that it preempts on target, which commit only with the move. It reports whether the move has begun.
 func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, reason umbrav1.ReasonCode, displaced ...*ledgerpb.Task) bool {
-	if now >= old.Spec.Deadline || ledger.AwaitsStart(old, now) {
+	if now >= old.Spec.Deadline || ledger.AwaitsStart(old, now) || ledger.IsBlocked(old) {
 		return false
 	}
 	if target.Cell != nil && m.placer.MustSaveBeforeMove(now, old, target, displaced) {

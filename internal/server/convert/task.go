@@ -95,6 +95,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		}
 		converted.Dispatch = &umbrav1.Dispatch{
 			Start: ToTimestamp(dispatch.Start), ResetEpoch: dispatch.ResetEpoch, PartnerCell: dispatch.Partner, HandoffEpoch: ledger.GetGrantedEpoch(task, dispatch.Partner),
+			AwaitsDependencies: ledger.IsBlocked(task),
 		}
 	}
 	if move := task.Move; move != nil {
