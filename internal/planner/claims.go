@@ -26,6 +26,9 @@ func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.Claim
 	if grantedEpoch == 0 || old.Epoch != claim.Dispatched.Epoch || claim.Epoch != grantedEpoch && !isRelease {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_EPOCH, "task %d grants no epoch=%d to cell %q", claim.GetDispatched().GetTaskId(), claim.GetEpoch(), cellName)
 	}
+	if cell := p.state.Cell(cellName); cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is lost and must register again", cellName)
+	}
 	if cellName == old.Cell && p.awaitsPartner(now, old) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
 	}

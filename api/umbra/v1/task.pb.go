@@ -1234,10 +1234,12 @@ type Dispatch struct {
 	// The epoch under which the task's cell may resume the job after a reset, or 0.
 	ResetEpoch uint64 `protobuf:"varint,2,opt,name=reset_epoch,json=resetEpoch,proto3" json:"reset_epoch,omitempty"`
 	// The cell that continues the job if the task's cell degrades out of contact, and the epoch that it would have. Empty for none.
-	PartnerCell   string `protobuf:"bytes,3,opt,name=partner_cell,json=partnerCell,proto3" json:"partner_cell,omitempty"`
-	HandoffEpoch  uint64 `protobuf:"varint,4,opt,name=handoff_epoch,json=handoffEpoch,proto3" json:"handoff_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartnerCell  string `protobuf:"bytes,3,opt,name=partner_cell,json=partnerCell,proto3" json:"partner_cell,omitempty"`
+	HandoffEpoch uint64 `protobuf:"varint,4,opt,name=handoff_epoch,json=handoffEpoch,proto3" json:"handoff_epoch,omitempty"`
+	// The job starts from the results of its dependencies on its cell, and commits nothing until those have succeeded.
+	AwaitsDependencies bool `protobuf:"varint,5,opt,name=awaits_dependencies,json=awaitsDependencies,proto3" json:"awaits_dependencies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Dispatch) Reset() {
@@ -1296,6 +1298,13 @@ func (x *Dispatch) GetHandoffEpoch() uint64 {
 		return x.HandoffEpoch
 	}
 	return 0
+}
+
+func (x *Dispatch) GetAwaitsDependencies() bool {
+	if x != nil {
+		return x.AwaitsDependencies
+	}
+	return false
 }
 
 // Verdict is an approver's answer.
@@ -2618,13 +2627,14 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04task\x18\x03 \x01(\tR\x04task\"\xa5\x01\n" +
+	"\x04task\x18\x03 \x01(\tR\x04task\"\xd6\x01\n" +
 	"\bDispatch\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12\x1f\n" +
 	"\vreset_epoch\x18\x02 \x01(\x04R\n" +
 	"resetEpoch\x12!\n" +
 	"\fpartner_cell\x18\x03 \x01(\tR\vpartnerCell\x12#\n" +
-	"\rhandoff_epoch\x18\x04 \x01(\x04R\fhandoffEpoch\"|\n" +
+	"\rhandoff_epoch\x18\x04 \x01(\x04R\fhandoffEpoch\x12/\n" +
+	"\x13awaits_dependencies\x18\x05 \x01(\bR\x12awaitsDependencies\"|\n" +
 	"\aVerdict\x12\x1a\n" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x129\n" +

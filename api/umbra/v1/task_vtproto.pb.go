@@ -740,6 +740,16 @@ func (m *Dispatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsDependencies {
+		i--
+		if m.AwaitsDependencies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HandoffEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffEpoch))
 		i--
@@ -2280,6 +2290,9 @@ func (m *Dispatch) SizeVT() (n int) {
 	}
 	if m.HandoffEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoffEpoch))
+	}
+	if m.AwaitsDependencies {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4945,6 +4958,26 @@ func (m *Dispatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsDependencies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsDependencies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,7 +107,7 @@ func (c *Cell) advanceClaim(j *job) bool {
 	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
 		c.discardClaim(j)
 		return true
-	case cl.HasResult && j.exit.GetInterrupted():
+	case cl.HasResult && (j.exit.GetInterrupted() || c.lacksObjectForResult(j)):
 		c.discardClaim(j) // The source may still deliver the result that this cell could not store.
 		return true
 	case cl.HasResult && j.phase == phaseExited && !j.commit.isCaptured:
@@ -127,6 +127,11 @@ func (c *Cell) advanceClaim(j *job) bool {
 		c.reporters[cl.reportNumber] = j
 	}
 	return cl.mayRun
+}
+
+// lacksObjectForResult reports whether the job's result has yet to be stored, and the schedule no longer has its object.
+func (c *Cell) lacksObjectForResult(j *job) bool {
+	return j.phase == phaseExited && !j.commit.isCaptured && c.isSynchronized && c.findObject(j.id).getRecord() == nil
 }
 
 // completeClaimReport records the planner's answer to the job's claim. An unanswered report is repeated only in the next session.

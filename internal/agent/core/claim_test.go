@@ -130,3 +130,48 @@ func TestPartnerTakesOnlyItsOwnOffers(t *testing.T) {
 
 	h.expectPower(600 * watt)
 }
+
+// startGrantedProgram is startGrantedJob for a program of 60 s that has run for 20 s without saving.
+func startGrantedProgram(t *testing.T, deadline int64, stopSignal string) *harness {
+	h := newHarness(t)
+	task := newTask(1, 100*watt, 60*second)
+	task.Spec.Exec, task.Spec.StateBytes, task.Spec.Deadline, task.Spec.StopSignal = &umbrav1.ExecJob{}, 20e6, deadline, stopSignal
+	task.Phase, task.Dispatch = pb.Phase_PHASE_ACTIVE, &pb.Dispatch{Epoch: 1, ResetEpoch: 2, Partner: "a"}
+	h.put(task, newObject(1, nil))
+	h.complete(core.OperationStart, core.Result{})
+	h.disconnect()
+	h.elapse(20 * second)
+	h.degrade()
+	return h
+}
+
+// completeHandoffWithoutSave lets the partner verify versions that lack all of the program's work.
+func (h *harness) completeHandoffWithoutSave() {
+	for operation := h.findOperation(core.OperationCapture); operation != nil; operation = h.findOperation(core.OperationCapture) {
+		h.complete(core.OperationCapture, core.Result{Content: newContent(1, operation.Content.Sequence), UnsavedWork: operation.WorkDone})
+		h.replicate("a")
+	}
+}
+
+func TestProgramStaysOnADegradedCellIfARestartWouldBeLate(t *testing.T) {
+	h := startGrantedProgram(t, 70*second, "")
+	h.expectNoOperation(core.OperationCapture)
+	h.expectPower(100 * watt)
+
+	h = startGrantedProgram(t, 70*second, "SIGTERM")
+	h.completeHandoffWithoutSave()
+	h.elapse(10)
+	h.expectNoOperation(core.OperationSync)
+	h.expectPower(100 * watt)
+}
+
+func TestReleasedProgramKeepsItsLogs(t *testing.T) {
+	h := startGrantedProgram(t, hour, "")
+	h.completeHandoffWithoutSave()
+	h.complete(core.OperationSync, core.Result{})
+	h.complete(core.OperationOffer, core.Result{})
+
+	if !h.complete(core.OperationStop, core.Result{}).KeepsLogs {
+		t.Error("KeepsLogs = false for a released instance, expected true")
+	}
+}

@@ -16,6 +16,8 @@ const (
 	firstHandoffAttempt  = 1 << 55
 	handoffPollInterval  = 20
 	maxHandoffRetryDelay = 30_000
+	// restartMargin is the milliseconds allowed for a handoff and the start of a program. A save may omit as much run time.
+	restartMargin = 1_000
 )
 
 // handoffs moves the jobs of a degraded cell to their partners while it is out of contact. A handoff is an ordinary move up to
@@ -82,7 +84,25 @@ func (c *Cell) mayHandOff(j *job) bool {
 	if j.phase == phaseAbsent {
 		return j.operation == nil && !ledger.HasData(ledger.GetResumePoint(j.task).GetContent())
 	}
-	return j.phase == phaseRunning && c.isCurrent(j) && !j.hasEnded && (j.move == nil || j.move.state != moveReported)
+	return j.phase == phaseRunning && c.isCurrent(j) && !j.hasEnded && (j.move == nil || j.move.state != moveReported) &&
+		(j.savesOnRequest() || !c.isRestartLate(j, j.getSavedWork()))
+}
+
+// savesOnRequest reports whether a move is expected to keep all of the job's work.
+func (j *job) savesOnRequest() bool {
+	return j.task.Spec.Exec == nil || ledger.CanSaveAtAnyTime(j.task) || j.task.Spec.StopSignal != "" && j.granted.power > 0
+}
+
+// getSavedWork returns the work in the newest version of the job that is known to be stored.
+func (j *job) getSavedWork() int64 {
+	return max(ledger.GetResumePoint(j.task).GetWorkDone(), j.onboard.saved.GetPoint().GetCheckpoint().GetWorkDone())
+}
+
+// isRestartLate reports whether a restart from savedWork would repeat work and miss the job's deadline. Such a job can finish only on this cell.
+func (c *Cell) isRestartLate(j *job, savedWork int64) bool {
+	c.visitJob(j)
+	spec := j.task.Spec
+	return j.workDone-savedWork > spec.Power*restartMargin && c.getLedgerTime()+restartMargin+(ledger.ComputeTotalWork(j.task)-savedWork)/spec.Power > spec.Deadline
 }
 
 // mayOfferResult reports whether the job has succeeded, and its partner has yet to learn of that.

@@ -214,7 +214,9 @@ func (c *Cell) advanceJob(j *job) {
 		c.reportMoveProgress(j)
 		c.reportEnd(j)
 	}
-	if j.isHandoffVerified() {
+	if j.isHandoffVerified() && c.isRestartLate(j, j.commit.workDone) {
+		c.abortHandoff(j)
+	} else if j.isHandoffVerified() {
 		c.releaseJob(j, &ledgerpb.CheckpointReport{Checkpoint: j.describeCommit(), Receipts: j.commit.receipts})
 		return
 	}
@@ -291,8 +293,8 @@ func (c *Cell) advanceAbsentJob(j *job) {
 func (c *Cell) stopInstance(j *job) {
 	o := c.findObject(j.id)
 	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
-	// Those of an evicted instance are named with its fence.
-	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0 || o != nil && ledger.IsEvicted(j.task)
+	// Those of an evicted instance are named with its fence, and those of a released one at the next contact.
+	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0 || o != nil && (ledger.IsEvicted(j.task) || j.claim != nil)
 	if j.hasUnsavedLogs && c.isReconciling() {
 		// A restored ledger may not know the instance, and learns of it from the inventory.
 		o, isNamed = c.getObject(j.id), true
