@@ -146,3 +146,26 @@ func TestScheduleDefinitionsAreValidated(t *testing.T) {
 	require.Value(c.tenant.Schedules.DeleteSchedule(t.Context(), &umbrav1.DeleteScheduleRequest{Name: "nightly"}))
 	requireCode(t, codes.NotFound, getError(c.tenant.Schedules.DeleteSchedule(t.Context(), &umbrav1.DeleteScheduleRequest{Name: "nightly"})))
 }
+
+func TestScheduleAndWebhookContinueAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{ShardCount: 2})
+	c.publishCells("p0", "p1")
+	receiver := c.startReceiver(&umbrav1.Webhook{})
+	require.NoError(t, c.createSchedule(newTestSchedule("tick", &umbrav1.Trigger{Cron: "@every 1s"})))
+	firstTime := c.waitForSchedule("tick", func(schedule *umbrav1.Schedule) bool { return schedule.RunCount > 0 }).RecentRuns[0].OccurredAt.AsTime()
+	file := c.createBackup()
+	backedUpCount := c.waitForSchedule("tick", func(*umbrav1.Schedule) bool { return true }).RunCount
+	lostCount := c.waitForSchedule("tick", func(schedule *umbrav1.Schedule) bool { return schedule.RunCount > backedUpCount+1 }).RunCount
+
+	c.restoreFromBackupAlone(file)
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(t.Context(), &umbrav1.FinishRestoreRequest{Force: true}))
+	c.tenant = c.operator.WithToken(require.Value(c.operator.Tokens.CreateToken(t.Context(), &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: testTenant, Name: "restored"})).Token)
+
+	for index := range c.waitForSchedule("tick", func(schedule *umbrav1.Schedule) bool { return schedule.RunCount > lostCount }).RunCount {
+		requestID := "tick" + firstTime.Add(time.Duration(index)*time.Second).Format("-20060102T150405Z-second")
+		requireCode(t, codes.OK, getError(c.tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})))
+	}
+	c.submitRejectedTask("restored", nil)
+	receiver.waitForEvents(t, "restored", "task.rejected")
+}
