@@ -9,6 +9,8 @@ from history import GRACE_SECONDS, History, Key, Violations, get_key, is_finishe
 from job_checks import MINORITY_FAULT_NAMES
 
 AWAITING_SECONDS = 3
+# An overrunning job without power is ended this long before its deadline.
+SUSPENDED_LEASE_MARGIN_SECONDS = 3
 BEGUN_WORK_SHARE = 0.15
 REJECTION_CODE = "REASON_CODE_PIPELINE_DOES_NOT_FIT"
 
@@ -68,12 +70,17 @@ def check_leases(history: History) -> Violations:
     for event in history.list_job_events("STARTED"):
         starts.setdefault(get_key(event), event["time"])
     for key, revisions in history.revisions.items():
-        for task in (task for task in revisions if key in starts and not task.get("requeueCount")):
+        for old, task in pairwise(revisions) if key in starts and "requeueCount" not in revisions[-1] else []:
             spec = task["spec"]
             if task.get("leased") and "maxDuration" in spec:
                 yield f"{key}: revision {task['revision']} is leased, although it has a max_duration"
             if task["state"] == "TASK_STATE_FAILED" and "did not exit" in task.get("failure", ""):
                 max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
-                limit = min(parse_time(spec["deadline"]), starts[key] + max_seconds)
+                margin = (
+                    SUSPENDED_LEASE_MARGIN_SECONDS
+                    if old.get("leased") and old["state"] == "TASK_STATE_SUSPENDED"
+                    else 0
+                )
+                limit = min(parse_time(spec["deadline"]) - margin, starts[key] + max_seconds)
                 if parse_time(task["finishedAt"]) < limit - CLOCK_TOLERANCE_SECONDS:
                     yield f"{key} was ended at {task['finishedAt']}, before its deadline and its max_duration"
