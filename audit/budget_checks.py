@@ -22,6 +22,7 @@ from history import (
     get_key,
     get_number,
     get_platform,
+    get_profile,
     is_finished,
     parse_time,
 )
@@ -205,7 +206,7 @@ def get_duration(spec: Json) -> float:
 def compute_held_power(task: Json, time: float) -> float:
     """A lease holds only the power that it was granted, and not the last second, in which its job is stopped."""
     if task.get("leased"):
-        segments = (segment for segment in task.get("reservation", []) if parse_time(segment["end"]) > time + 1)
+        segments = (segment for segment in get_profile(task) if parse_time(segment["end"]) > time + 1)
         return float(max((segment.get("powerWatts", 0) for segment in segments), default=0))
     return float(task["spec"]["powerWatts"]) if any(segments for _, segments in list_reservations(task)) else 0
 
@@ -246,9 +247,9 @@ def check_grants(history: History) -> Violations:
         spec, last = revisions[0]["spec"], revisions[-1]
         lowest, highest = spec.get("minPowerWatts", spec["powerWatts"]), spec["powerWatts"]
         for task in revisions:
-            if "reservation" in task and "platforms" in spec and get_platform(task["cell"]) not in spec["platforms"]:
+            if get_profile(task) and "platforms" in spec and get_platform(task["cell"]) not in spec["platforms"]:
                 yield f"{key}: revision {task['revision']} is on {task['cell']}"
-            for segment in task.get("reservation", []):
+            for segment in get_profile(task):
                 if not lowest <= segment.get("powerWatts", lowest) <= highest:
                     yield f"{key}: revision {task['revision']} reserves {segment['powerWatts']} W"
         if "startedAt" not in last:

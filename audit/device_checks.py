@@ -12,6 +12,7 @@ from history import (
     Key,
     Violations,
     get_key,
+    get_profile,
     is_finished,
 )
 
@@ -28,7 +29,7 @@ def check_requirements(history: History) -> Violations:
         cell["name"]: cell.get("labels", {}) for event in history.events["final_fleet"] for cell in event["cells"]
     }
     for key, revisions in history.revisions.items():
-        for task in (task for task in revisions if "reservation" in task):
+        for task in (task for task in revisions if get_profile(task)):
             for cell in filter(None, (task["cell"], task.get("move", {}).get("targetCell"))):
                 if not task["spec"].get("requirements", {}).items() <= labels.get(cell, {}).items():
                     yield f"{key}: revision {task['revision']} uses {cell}, which has the labels {labels.get(cell)}"
@@ -80,7 +81,7 @@ def check_device_quota(history: History) -> Violations:
         held = tasks[commit.get("shard", 0)]
         for task in (task for task in commit.get("tasks", []) if task["tenant"] == CAPPED_TENANTS[0]):
             held[get_key(task)] = task
-            if "reservation" not in task or task.get("leased"):
+            if "reservation" not in task:
                 del held[get_key(task)]
         if (total := sum(map(get_device_count, held.values()))) > CAPPED_DEVICE_COUNT + FRACTION_TOLERANCE:
             yield f"{sorted(held)} hold {total} devices, with a quota of {CAPPED_DEVICE_COUNT}"

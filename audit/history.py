@@ -49,6 +49,11 @@ def get_number(message: Json, field: str) -> int:
     return int(message.get(field, 0))
 
 
+def get_profile(task: Json) -> list[Json]:
+    """Returns the segments that a job follows on its cell."""
+    return list(task.get("lease") or task.get("reservation", []))
+
+
 def list_dependencies(spec: Json) -> list[str]:
     return [*spec.get("dependsOn", []), *(source["task"] for source in spec.get("inputs", []) if "task" in source)]
 

@@ -65,15 +65,28 @@ def check_pipeline_waits(history: History) -> Violations:
 
 
 def check_leases(history: History) -> Violations:
-    """A job with a max_duration overruns without a lease. Only that limit or its deadline ends a job for its time."""
+    """A lease replaces the reservation. A job that starts on one is told so, and may be suspended at any time."""
+    for key, revisions in history.revisions.items():
+        for task in (task for task in revisions if "lease" in task and "reservation" in task):
+            yield f"{key}: revision {task['revision']} has both a lease and a reservation"
+        first = next((task for task in revisions if "epoch" in task), {})
+        if not first.get("leased"):
+            continue
+        spec, changes = first["spec"], first["decision"].get("changes", [])
+        if not any(change["kind"] == "CHANGE_KIND_LEASED_POWER" for change in changes):
+            yield f"{key} started on a lease, and its decision has the changes {changes}"
+        if spec.get("priority") == "PRIORITY_CRITICAL" or spec.keys() & {"resources", "stopSignal", "forbidSuspension"}:
+            yield f"{key} started on a lease with the spec {spec}"
+
+
+def check_time_limits(history: History) -> Violations:
+    """Only its max_duration or its deadline ends a job for its run time, whatever was predicted or lent."""
     starts: dict[Key, float] = {}
     for event in history.list_job_events("STARTED"):
         starts.setdefault(get_key(event), event["time"])
     for key, revisions in history.revisions.items():
         for old, task in pairwise(revisions) if key in starts and "requeueCount" not in revisions[-1] else []:
             spec = task["spec"]
-            if task.get("leased") and "maxDuration" in spec:
-                yield f"{key}: revision {task['revision']} is leased, although it has a max_duration"
             if task["state"] == "TASK_STATE_FAILED" and "did not exit" in task.get("failure", ""):
                 max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
                 margin = (

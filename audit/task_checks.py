@@ -15,6 +15,7 @@ from history import (
     Violations,
     get_key,
     get_number,
+    get_profile,
     is_finished,
     is_requeue,
     parse_time,
@@ -209,7 +210,7 @@ def check_lifecycle(history: History) -> Violations:
     """A finished task changes only by a requeue, and an acknowledged cancellation leaves the task finished."""
     for key, revisions in history.revisions.items():
         if any(is_finished(old) and not is_requeue(old, new) for old, new in pairwise(revisions)) or any(
-            is_finished(task) and "reservation" in task for task in revisions
+            is_finished(task) and get_profile(task) for task in revisions
         ):
             yield f"{key} changed or held a reservation after it finished"
         cancellations = history.list_calls(key, "CancelTask")

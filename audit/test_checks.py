@@ -279,7 +279,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("metered_loads", "meters.samples.2.heatMilliwatts", 1_901_000),
     ("metered_loads", "meters", DELETE),
     ("quotas", "running.commit.tasks", [CAPPED_TASK]),
-    ("quotas", "running.commit.tasks", [CAPPED_TASK | {"leased": True, "reservation": [LEASE_SEGMENT]}]),
+    ("quotas", "running.commit.tasks", [CAPPED_TASK | {"leased": True, "lease": [LEASE_SEGMENT]}]),
     ("grants", "running.commit.tasks.0.cell", "p1-c0"),
     ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 699),
     ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 701),
@@ -393,24 +393,29 @@ PIPELINE_MUTATIONS: list[tuple[str, str, Any]] = [
 ]
 
 
-def build_overrun_events() -> Events:
-    """Returns a variant whose job runs on a lease until its deadline."""
+def build_lease_events() -> Events:
+    """Returns a variant whose job starts on a lease, and runs until its deadline."""
     events = build_events()
-    set_value(events, "running.commit.tasks.0.leased", True)
+    task = events["running"]["commit"]["tasks"][0]
+    task |= {"leased": True, "lease": task.pop("reservation")}
+    task["decision"]["changes"] = [{"kind": "CHANGE_KIND_LEASED_POWER"}]
     failure = {"state": "TASK_STATE_FAILED", "failure": "job did not exit", "finishedAt": format_time(50)}
     events["finished"]["commit"]["tasks"][0] |= failure
     return events
 
 
-OVERRUN_MUTATIONS: list[tuple[str, str, Any]] = [
-    ("leases", "running.commit.tasks.0.spec.maxDuration", "9s"),
-    ("leases", "finished.commit.tasks.0.finishedAt", format_time(49)),
+LEASE_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("leases", "running.commit.tasks.0.reservation", [WINDOW_SEGMENT]),
+    ("leases", "running.commit.tasks.0.decision.changes", DELETE),
+    ("leases", "running.commit.tasks.0.spec.forbidSuspension", True),
+    ("grants", "running.commit.tasks.0.lease.0.powerWatts", 701),
+    ("time_limits", "finished.commit.tasks.0.finishedAt", format_time(49)),
 ]
 VARIANTS = [
     (build_gap_events, GAP_MUTATIONS),
     (build_device_events, DEVICE_MUTATIONS),
     (build_pipeline_events, PIPELINE_MUTATIONS),
-    (build_overrun_events, OVERRUN_MUTATIONS),
+    (build_lease_events, LEASE_MUTATIONS),
 ]
 
 

@@ -242,7 +242,9 @@ class Workload:
         }
         if choose.random() < 0.1:
             spec["earliestStart"] = format_time(choose.uniform(0, 3))
-        if choose.random() < 0.1:
+        if choose.random() < 0.3:  # Such a job lends the rest of its power.
+            spec["synthetic"] = {"actualPowerWatts": round(power * choose.uniform(0.2, 0.8))}
+        elif choose.random() < 0.15:
             del spec["synthetic"]
             # Some of these programs overrun, and run on a lease until they exit or reach their deadline.
             spec["exec"] = {"command": ["sleep", f"{duration * choose.choice([0.3, 0.9, 1.6]):.3f}"]}
