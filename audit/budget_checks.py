@@ -32,6 +32,8 @@ WATT_TOLERANCE = 0.001
 MAX_JOB_COUNT = 512
 # The leaders' clocks of two shards may differ by this much.
 CLOCK_TOLERANCE_SECONDS = 0.5
+# A lease keeps its power for this long after a reservation has taken its quota.
+LEASE_STOP_SECONDS = 1
 
 
 def list_reservations(task: Json) -> list[tuple[str, list[Json]]]:
@@ -203,12 +205,15 @@ def get_duration(spec: Json) -> float:
     return float(spec["duration"].removesuffix("s"))
 
 
-def compute_held_power(task: Json, time: float) -> float:
-    """A lease holds only the power that it was granted, and not the last second, in which its job is stopped."""
-    if task.get("leased"):
-        segments = (segment for segment in get_profile(task) if parse_time(segment["end"]) > time + 1)
-        return float(max((segment.get("powerWatts", 0) for segment in segments), default=0))
+def compute_held_power(task: Json, _: float) -> float:
     return float(task["spec"]["powerWatts"]) if any(segments for _, segments in list_reservations(task)) else 0
+
+
+def compute_granted_power(task: Json, time: float) -> float:
+    """Adds the present power of a lease, which uses the quota that no reservation holds."""
+    segments = (segment for segment in task.get("lease", []) if parse_time(segment["start"]) <= time)
+    leased = sum(segment.get("powerWatts", 0) for segment in segments if time < parse_time(segment["end"]))
+    return compute_held_power(task, time) + float(leased)
 
 
 def compute_held_energy(task: Json, time: float) -> float:
@@ -223,12 +228,13 @@ def check_quotas(history: History) -> Violations:
     tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
     quotas: list[tuple[str, int, Callable[[Json, float], float]]] = [
         *((tenant, CAPPED_POWER_WATTS, compute_held_power) for tenant in CAPPED_TENANTS),
+        *((tenant, CAPPED_POWER_WATTS, compute_granted_power) for tenant in CAPPED_TENANTS),
         (ENERGY_TENANT, CAPPED_ENERGY_WATT_HOURS, compute_held_energy),
         (COUNT_TENANT, CAPPED_TASK_COUNT, lambda *_: 1),
     ]
     for tenant, quota, compute_amount in quotas:
         tasks: dict[Key, Json] = {}
-        excess_start = None
+        excess_start, grace = None, LEASE_STOP_SECONDS if compute_amount is compute_granted_power else 0
         for commit in commits:
             if changed := {get_key(task): task for task in commit.get("tasks", []) if task["tenant"] == tenant}:
                 tasks = {key: task for key, task in (tasks | changed).items() if not is_finished(task)}
@@ -237,7 +243,7 @@ def check_quotas(history: History) -> Violations:
             time = parse_time(commit["time"])
             total = round(sum(compute_amount(task, time) for task in tasks.values()), 4)
             excess_start = (excess_start or time) if total > quota else None
-            if excess_start and time >= excess_start + tolerance:
+            if excess_start and time >= excess_start + tolerance + grace:
                 yield f"{tenant} holds {total} from {excess_start}, with a quota of {quota}"
 
 

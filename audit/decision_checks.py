@@ -56,12 +56,22 @@ def check_starts(history: History) -> Violations:
     pause, resume = commands.get(("cluster", "pause")), commands.get(("cluster", "resume"))
     states: dict[str, str] = {}
     started: set[Key] = set()
+    reserved_cells = {
+        key: task["cell"]
+        for key, tasks in history.revisions.items()
+        for task in tasks
+        if "epoch" not in task and "reservation" in task
+    }
     for commit in history.commits[0]:
         states |= {cell["name"]: cell["state"] for cell in commit.get("cells", [])}
         for task in (task for task in commit.get("tasks", []) if "epoch" in task and get_key(task) not in started):
             started.add(get_key(task))
             state, outcome = states.get(task["cell"], "CELL_STATE_READY"), task["decision"]["outcome"]
             is_paused = bool(pause and resume and pause["time"] < parse_time(commit["time"]) < resume["start"])
+            # A window that was reserved before the drain of a maintenance stands.
+            windows = (window for window in history.events["maintenance"] if window["cell"] == task["cell"])
+            if state == "CELL_STATE_DRAINING" and reserved_cells.get(get_key(task)) == task["cell"] and any(windows):
+                state = "CELL_STATE_READY"
             if is_paused or state != "CELL_STATE_READY" or not outcome.startswith("OUTCOME_ACCEPTED"):
                 yield f"{get_key(task)} started under {outcome}, on a cell in {state}, with is_paused={is_paused}"
 

@@ -209,6 +209,15 @@ class GapInjector(LinkInjector):
             self.restart_processes([cell], gap.end + self.random.choice([0, 15]) - time.time())
             self.client.call_with_retries(OPERATOR, "SimulatorService/InjectHealth", {"cell": cell})
 
+    def inject_gaps_in_turn(self) -> None:
+        """No two platforms are in contact at once, and no plan says so. The ledger estimates the later gaps."""
+        contact_seconds = 7
+        period_seconds = (contact_seconds + 1) * len(self.platforms)
+        request = {"link": "LINK_KIND_GROUND", "duration": f"{4 * period_seconds}s"}
+        request |= {"gap": f"{period_seconds - contact_seconds}s", "gapPeriod": f"{period_seconds}s"}
+        self.client.call_with_retries(OPERATOR, "SimulatorService/InjectLink", request)
+        time.sleep(4 * period_seconds)
+
     def inject_gap_of_crosslink(self) -> None:
         """The platform has its ground link, and one of its cells is drained."""
         start = time.time() + 3

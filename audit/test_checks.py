@@ -197,7 +197,7 @@ CAPPED_TASK = {
 }
 COUNTED_TASKS = [CAPPED_TASK | {"tenant": COUNT_TENANT, "requestId": str(n)} for n in range(CAPPED_TASK_COUNT + 1)]
 WINDOW_SEGMENT = {"start": format_time(44), "end": format_time(46), "powerWatts": 700}
-LEASE_SEGMENT = WINDOW_SEGMENT | {"powerWatts": CAPPED_POWER_WATTS + 1}
+LEASE_SEGMENT = {"start": format_time(2), "end": format_time(9), "powerWatts": CAPPED_POWER_WATTS + 1}
 RESTORE = {"kind": "restore", "start": ORIGIN + 20, "time": ORIGIN + 25, "reports": []}
 UNBACKED_DEFERRAL = {
     "version": "1",
@@ -279,7 +279,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("metered_loads", "meters.samples.2.heatMilliwatts", 1_901_000),
     ("metered_loads", "meters", DELETE),
     ("quotas", "running.commit.tasks", [CAPPED_TASK]),
-    ("quotas", "running.commit.tasks", [CAPPED_TASK | {"leased": True, "lease": [LEASE_SEGMENT]}]),
+    ("quotas", "running.commit.tasks", [CAPPED_TASK | {"move": {}, "lease": [LEASE_SEGMENT]}]),
     ("grants", "running.commit.tasks.0.cell", "p1-c0"),
     ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 699),
     ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 701),
