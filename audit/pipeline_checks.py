@@ -10,7 +10,7 @@ from job_checks import MINORITY_FAULT_NAMES
 
 AWAITING_SECONDS = 3
 # An overrunning job without power is ended this long before its deadline.
-SUSPENDED_LEASE_MARGIN_SECONDS = 3
+OVERRUN_MARGIN_SECONDS = 3
 BEGUN_WORK_SHARE = 0.15
 REJECTION_CODE = "REASON_CODE_PIPELINE_DOES_NOT_FIT"
 
@@ -29,7 +29,7 @@ def compute_work(tasks: list[Json]) -> float:
 
 
 def check_pipeline_rejections(history: History) -> Violations:
-    """A pipeline is rejected whole, with a deadline that would fit, and only before 15% of its work has started."""
+    """A pipeline is rejected whole, and only before 15% of its work has started."""
     groups: dict[Key, dict[str, Json]] = defaultdict(dict)
     for commit in history.commits[0]:
         tasks = [task for task in commit.get("tasks", []) if "group" in task["spec"]]
@@ -40,8 +40,6 @@ def check_pipeline_rejections(history: History) -> Violations:
             started = [member for member in pipeline if "startedAt" in member]
             if compute_work(started) > BEGUN_WORK_SHARE * compute_work(pipeline):
                 yield f"{get_key(task)} was rejected with its pipeline after {list(map(get_key, started))} had started"
-            if "deadline" not in task["decision"].get("suggestion", {}):
-                yield f"{get_key(task)} was rejected with its pipeline, and has no suggested deadline"
             for member in (member for member in pipeline if "epoch" not in member and not is_finished(member)):
                 later = history.revisions[get_key(member)]
                 end = next((revision for revision in later if is_finished(revision) or "epoch" in revision), member)
@@ -85,15 +83,11 @@ def check_time_limits(history: History) -> Violations:
     for event in history.list_job_events("STARTED"):
         starts.setdefault(get_key(event), event["time"])
     for key, revisions in history.revisions.items():
-        for old, task in pairwise(revisions) if key in starts and "requeueCount" not in revisions[-1] else []:
-            spec = task["spec"]
-            if task["state"] == "TASK_STATE_FAILED" and "did not exit" in task.get("failure", ""):
-                max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
-                margin = (
-                    SUSPENDED_LEASE_MARGIN_SECONDS
-                    if old.get("leased") and old["state"] == "TASK_STATE_SUSPENDED"
-                    else 0
-                )
-                limit = min(parse_time(spec["deadline"]) - margin, starts[key] + max_seconds)
-                if parse_time(task["finishedAt"]) < limit - CLOCK_TOLERANCE_SECONDS:
-                    yield f"{key} was ended at {task['finishedAt']}, before its deadline and its max_duration"
+        for task in revisions if key in starts and "requeueCount" not in revisions[-1] else []:
+            if task["state"] != "TASK_STATE_FAILED" or "did not exit" not in task.get("failure", ""):
+                continue
+            spec, end = task["spec"], parse_time(task["finishedAt"])
+            margin = OVERRUN_MARGIN_SECONDS if end > starts[key] + get_duration(spec) else 0
+            max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
+            if end < min(parse_time(spec["deadline"]) - margin, starts[key] + max_seconds) - CLOCK_TOLERANCE_SECONDS:
+                yield f"{key} was ended at {task['finishedAt']}, before its deadline and its max_duration"

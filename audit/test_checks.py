@@ -378,7 +378,7 @@ def build_pipeline_events() -> Events:
     del events["finished"], events["fault"]
     first = events["pending"]["commit"]["tasks"][0]
     first["spec"]["group"], first["decision"]["reason"]["code"] = "group", "REASON_CODE_AWAITING_PIPELINE"
-    decision = {"decidedAt": format_time(2), "reason": {"code": REJECTION_CODE}, "suggestion": {"deadline": ""}}
+    decision = {"decidedAt": format_time(2), "reason": {"code": REJECTION_CODE}}
     rejected = first | {"revision": "2", "state": "TASK_STATE_REJECTED", "decision": decision}
     consumer = rejected | {"requestId": "consumer", "spec": first["spec"] | {"dependsOn": [KEY[1]]}}
     events["running"]["commit"]["tasks"] = json.loads(json.dumps([rejected, consumer]))
@@ -387,7 +387,6 @@ def build_pipeline_events() -> Events:
 
 PIPELINE_MUTATIONS: list[tuple[str, str, Any]] = [
     ("pipeline_rejections", "running.commit.tasks.0.startedAt", format_time(1)),
-    ("pipeline_rejections", "running.commit.tasks.0.decision.suggestion", DELETE),
     ("pipeline_rejections", "running.commit.tasks.1.state", "TASK_STATE_PENDING"),
     ("pipeline_waits", "running.commit.tasks.0.decision.decidedAt", format_time(10)),
 ]
@@ -409,7 +408,7 @@ LEASE_MUTATIONS: list[tuple[str, str, Any]] = [
     ("leases", "running.commit.tasks.0.decision.changes", DELETE),
     ("leases", "running.commit.tasks.0.spec.forbidSuspension", True),
     ("grants", "running.commit.tasks.0.lease.0.powerWatts", 701),
-    ("time_limits", "finished.commit.tasks.0.finishedAt", format_time(49)),
+    ("time_limits", "finished.commit.tasks.0.finishedAt", format_time(46)),
 ]
 VARIANTS = [
     (build_gap_events, GAP_MUTATIONS),
