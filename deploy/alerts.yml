@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} refuses requests as overload."
           runbook: docs/monitoring.md#umbraoverloaded
+      - alert: UmbraShardTooLarge
+        expr: max by (shard) (umbra_fleet_jobs) > 300000 or sum by (shard) (umbra_fleet_cells) > 5000 or sum by (shard) (increase(umbra_shard_slow_cuts_total[6h])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A cut on shard {{ $labels.shard }} takes over half of the 5 s within which it must commit."
+          runbook: docs/monitoring.md#umbrashardtoolarge
       - alert: UmbraCellsSilent
         expr: sum(umbra_fleet_cells{state=~"lost|unreachable"}) - sum(umbra_fleet_out_of_contact_cells) > 0
         for: 20m

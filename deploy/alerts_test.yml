@@ -19,6 +19,8 @@ tests:
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.25"}', values: 0+1001x70}
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="+Inf"}', values: 0+1001x70}
       - {series: 'umbra_fleet_cells{shard="0", state="ready"}', values: 640x70}
+      - {series: 'umbra_fleet_jobs{shard="0"}', values: 38400x70}
+      - {series: 'umbra_shard_slow_cuts_total{shard="0"}', values: 0x70}
       # A link outage of 15 minutes.
       - {series: 'umbra_fleet_cells{shard="0", state="unreachable"}', values: 16x15 0x55}
       # A planned gap of an orbit.
@@ -85,3 +87,16 @@ tests:
           - {labels: '{alertname="UmbraWorkAtRisk", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraCertificateExpiring", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraArchiveLagging", severity="warning"}', value: 1}
+
+  - name: many jobs, many cells and a slow cut each show that a shard is too large
+    interval: 1m
+    input_series:
+      - {series: 'umbra_fleet_jobs{shard="0"}', values: 300001x30}
+      - {series: 'umbra_fleet_cells{shard="1", state="ready"}', values: 4990x30}
+      - {series: 'umbra_fleet_cells{shard="1", state="draining"}', values: 16x30}
+      - {series: 'umbra_shard_slow_cuts_total{shard="2"}', values: 0x5 1x25}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="UmbraShardTooLarge", alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{}', value: 3}

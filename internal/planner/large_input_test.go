@@ -67,7 +67,7 @@ func TestTimeOfALateCutIsLinearInTheJobs(t *testing.T) {
 	}
 }
 
-// A shard plans the cuts of its cells one after another. A thousand cells are so near the bound that the host would decide the result.
+// A shard commits the cuts of its cells one after another. A thousand cells are so near the bound that the host would decide the result.
 func TestCutOfMillionsOfJobsTakesFiveSeconds(t *testing.T) {
 	const cellCount, jobCount = 16_000, 500
 	s := newTestShard(t, 1, 1)

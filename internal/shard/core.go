@@ -71,6 +71,8 @@ type Stats struct {
 	OverloadRefusals        uint64
 	RefusedBatches          uint64
 	PlannerErrors           uint64
+	// SlowCuts counts the times that due publications have waited for half of telemetry.LimitPromiseTime without a break.
+	SlowCuts uint64
 }
 
 // Core is one replica of a shard. It has no goroutine, clock or socket, and is
@@ -104,6 +106,7 @@ type Core struct {
 	lastMaintenanceTime int64
 	// cutStartTime is since when due publications have been left after their turn, or 0.
 	cutStartTime       int64
+	isCutSlow          bool
 	publicationTurnEnd time.Time
 	// firstTickTime is firstTickDelay after the replica became the leader.
 	firstTickTime int64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 const (
@@ -120,10 +121,14 @@ func (c *Core) runPublication(now int64, entry *queuedPublication, cut *planner.
 func (c *Core) measureCut() (age int64, isInProgress bool) {
 	now := c.getTime()
 	if c.publications.isEmpty() || !c.publications.hasDuePublication(now) {
-		c.cutStartTime = 0
+		c.cutStartTime, c.isCutSlow = 0, false
 		return 0, false
 	}
 	c.cutStartTime = cmp.Or(c.cutStartTime, now)
+	if !c.isCutSlow && now-c.cutStartTime >= telemetry.LimitPromiseTime/2 {
+		c.isCutSlow = true
+		c.stats.SlowCuts++
+	}
 	return now - c.cutStartTime, true
 }
 
@@ -134,5 +139,5 @@ func (c *Core) failPublications() {
 			waiter.queued.call.finish(ErrNotLeader)
 		}
 	}
-	c.publications.commandCount = 0
+	c.publications.commandCount, c.cutStartTime, c.isCutSlow = 0, 0, false
 }

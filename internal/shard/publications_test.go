@@ -175,6 +175,9 @@ func TestProgressReportWaitsForACutLongerThanOtherReports(t *testing.T) {
 			t.Errorf("%d reports and %d publications are queued after %d ms, expected %d and some", length, len(f.publications.byKey), step.delay, step.expectedLength)
 		}
 	}
+	if f.settle(); f.Stats().SlowCuts != 1 {
+		t.Errorf("slow cuts = %d, expected 1", f.Stats().SlowCuts)
+	}
 }
 
 // busyLog has a clock on which each transaction of core takes 100 microseconds.

@@ -49,6 +49,8 @@ func newCollector(router *Router) *collector {
 		func(r *shard.Replica) float64 { return float64(r.Store().DiskBytes()) })
 	add(counter, "commands_total", "Commands executed.",
 		func(r *shard.Replica) float64 { return float64(r.Stats().ExecutedCommands) })
+	add(counter, "slow_cuts_total", "Cuts that the leader needed over 2.5 s to plan.",
+		func(r *shard.Replica) float64 { return float64(r.Stats().SlowCuts) })
 	add(counter, "overload_refusals_total", "Commands and reads refused because of overload.",
 		func(r *shard.Replica) float64 { return float64(r.Stats().OverloadRefusals) })
 	add(counter, "refused_batches_total", "Log entries refused for their term or predecessor.",
