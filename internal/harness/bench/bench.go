@@ -28,8 +28,12 @@ import (
 // waitingDelay keeps the tasks of Options.WaitingCount waiting throughout a run.
 const waitingDelay = 2 * time.Hour
 
-// fillRate is the rate, in requests a second, at which Options.HasLongJobs fills the fleet.
-const fillRate = 5000
+// Options.HasLongJobs fills the fleet with fillRatePerCell requests a second for each cell, within these bounds.
+const (
+	fillRatePerCell = 2
+	minFillRate     = 5_000
+	maxFillRate     = 15_000
+)
 
 // Options configures Run.
 type Options struct {
@@ -265,7 +269,7 @@ func (r *run) newPreparation(taskCount int, rate float64, startDelay time.Durati
 func (r *run) listPhases(cellCount int) []load.Phase {
 	var phases []load.Phase
 	if r.HasLongJobs {
-		phases = append(phases, r.newPreparation(scenario.LongJobsPerCell*cellCount, fillRate, 0))
+		phases = append(phases, r.newPreparation(scenario.LongJobsPerCell*cellCount, float64(min(max(fillRatePerCell*cellCount, minFillRate), maxFillRate)), 0))
 	}
 	if r.WaitingCount > 0 {
 		phases = append(phases, r.newPreparation(r.WaitingCount, r.Rates[0], waitingDelay))

@@ -59,7 +59,7 @@ func TestLongJobsFillTheFleetAndLeaveABacklog(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.NewShape(1, 2))
 	report, err := Run(t.Context(), Options{
-		Phase: load.Phase{Workload: load.NewWorkload(), Duration: time.Second}, Rates: []float64{50}, HasLongJobs: true, CheckedRate: fillRate,
+		Phase: load.Phase{Workload: load.NewWorkload(), Duration: time.Second}, Rates: []float64{50}, HasLongJobs: true, CheckedRate: minFillRate,
 		Protocol: ProtocolStream, ConnectionCount: 1, ConfigPath: cluster.ConfigPath, Progress: t.Output(),
 	})
 	if err != nil {
