@@ -52,7 +52,8 @@ func TestLabelsAndDevicesOnTwoShards(t *testing.T) {
 	for index := range 6 {
 		expectCommand(t, fmt.Sprint(submit, "--duration 10ms --wait --synthetic --require sensor=sar --id scene", index), 0, "p3-c0")
 	}
-	expectCommand(t, submit+"--synthetic --network", exitTaskFailed, "REQUIREMENTS_UNMET", "it needs network=true")
+	expectCommand(t, submit+"--synthetic --network --id online", exitTaskFailed, "REQUIREMENTS_UNMET", "it needs network=true")
+	expectCommand(t, "task history online", 0, "it needs network=true")
 	expectCommand(t, submit+"--synthetic --resource gpu=1.5", exitUsage, "spec.resources")
 
 	expectCommand(t, "run --resource gpu=2 -- printenv UMBRA_DEVICES", 0, "0,1")

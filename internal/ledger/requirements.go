@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -93,4 +94,26 @@ func (s *State) checkRequirements(old, task *ledgerpb.Task) error {
 		return fmt.Errorf("cell %q does not meet the task's requirements: %w", name, ErrMalformed)
 	}
 	return nil
+}
+
+// maxRequirementsBytes bounds what a decision repeats of a spec.
+const maxRequirementsBytes = 256
+
+// DescribeRequirements lists what spec requires of a cell.
+func DescribeRequirements(spec *ledgerpb.Spec) string {
+	var parts []string
+	if spec.Resources != nil {
+		parts = append(parts, fmt.Sprintf("a device of the kind %q", spec.Resources.Kind))
+	}
+	if spec.ImageArchitecture != "" {
+		parts = append(parts, ArchitectureLabel+"="+spec.ImageArchitecture+" for its image")
+	}
+	for _, label := range spec.Requirements {
+		parts = append(parts, label.Key+"="+label.Value)
+	}
+	text := strings.Join(parts, " and ")
+	if len(text) > maxRequirementsBytes {
+		return strings.ToValidUTF8(text[:maxRequirementsBytes], "") + "..."
+	}
+	return text
 }

@@ -166,7 +166,7 @@ func (f *fleet) hasConstrainedWaiters(cell *cellEntry) bool {
 func (p *Planner) rejectUnmetRequirements(now int64, task *ledgerpb.Task, best timeline.Load) bool {
 	spec := task.Spec
 	if best == (timeline.Load{}) && p.fleet.findSelection(spec) != nil {
-		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET})
+		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET}).Requirements = ledger.DescribeRequirements(spec)
 		return true
 	}
 	power, isShort := p.fleet.findDevicePowerShortfall(spec)

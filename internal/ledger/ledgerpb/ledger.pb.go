@@ -2788,8 +2788,10 @@ type Decision struct {
 	Verdict *Verdict `protobuf:"bytes,120,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// The group of a task that was rejected because its platforms have no cell in that group's shard.
 	ConfiningGroup string `protobuf:"bytes,260,opt,name=confining_group,json=confiningGroup,proto3" json:"confining_group,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With REASON_CODE_REQUIREMENTS_UNMET, the result of ledger.DescribeRequirements.
+	Requirements  string `protobuf:"bytes,520,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2951,6 +2953,13 @@ func (x *Decision) GetVerdict() *Verdict {
 func (x *Decision) GetConfiningGroup() string {
 	if x != nil {
 		return x.ConfiningGroup
+	}
+	return ""
+}
+
+func (x *Decision) GetRequirements() string {
+	if x != nil {
+		return x.Requirements
 	}
 	return ""
 }
@@ -5491,7 +5500,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
 	"avoidUntil\x12!\n" +
 	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\x12'\n" +
-	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\xe6\x05\n" +
+	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\x8b\x06\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -5516,7 +5525,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"dependency\x12'\n" +
 	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\x12/\n" +
 	"\averdict\x18x \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12(\n" +
-	"\x0fconfining_group\x18\x84\x02 \x01(\tR\x0econfiningGroup\"r\n" +
+	"\x0fconfining_group\x18\x84\x02 \x01(\tR\x0econfiningGroup\x12#\n" +
+	"\frequirements\x18\x88\x04 \x01(\tR\frequirements\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +

@@ -1,9 +1,6 @@
 package convert
 
 import (
-	"strconv"
-	"strings"
-
 	"math"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -49,21 +46,6 @@ func toAPIDevices(devices *ledgerpb.Devices) *umbrav1.Devices {
 		return nil
 	}
 	return &umbrav1.Devices{Kind: devices.Kind, Count: uint32(devices.Count), PowerWatts: toWatts(devices.Power)}
-}
-
-// describeRequirements lists what spec requires of a cell.
-func describeRequirements(spec *ledgerpb.Spec) string {
-	var parts []string
-	for _, label := range spec.Requirements {
-		parts = append(parts, label.Key+"="+label.Value)
-	}
-	if spec.ImageArchitecture != "" {
-		parts = append(parts, ledger.ArchitectureLabel+"="+spec.ImageArchitecture+" for its image")
-	}
-	if spec.Resources != nil {
-		parts = append(parts, "a device of the kind "+strconv.Quote(spec.Resources.Kind))
-	}
-	return strings.Join(parts, " and ")
 }
 
 // maxArtifactLabels bounds the memory of an artifact on every replica.

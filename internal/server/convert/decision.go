@@ -106,6 +106,9 @@ func describeReason(decision *ledgerpb.Decision) string {
 	if decision.ConfiningGroup != "" {
 		return "all tasks of group " + strconv.Quote(decision.ConfiningGroup) + " run in one shard, which has no cell on the task's platforms"
 	}
+	if decision.Requirements != "" {
+		return cause + "; it needs " + decision.Requirements + ", and 'umbra platform list' shows what the cells have"
+	}
 	if decision.Dependency != "" {
 		return cause + ": " + strconv.Quote(decision.Dependency)
 	}

@@ -83,9 +83,6 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		Verdict:                 convertVerdict(task.Verdict),
 		FailedDependencies:      task.Spec.GetPipeline().GetTolerance().GetFailedRequestIds(),
 	}
-	if reason := converted.Decision.GetReason(); reason.GetCode() == umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET && task.Spec != nil {
-		reason.Message += "; it needs " + describeRequirements(task.Spec) + ", and 'umbra platform list' shows what the cells have"
-	}
 	if ledger.IsStarted(task) || task.Recovery != nil {
 		block.convertRecovery(task, now)
 	}

@@ -1,7 +1,11 @@
 package recurrence
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // A server may lack the system's zones.
@@ -12,6 +16,8 @@ import (
 )
 
 const everyHourMask = 1<<24 - 1
+
+var rangeToSundayPattern = regexp.MustCompile(`^([0-6])-7(?:/([1-7]))?$`)
 
 // cronSchedule yields the occurrences of a Trigger.Cron.
 type cronSchedule struct {
@@ -33,8 +39,29 @@ func parseCron(trigger *umbrav1.Trigger) (*cronSchedule, error) {
 			return nil, errors.New("expected a positive whole number of seconds")
 		}
 	}
-	schedule, err := cron.ParseStandard(trigger.Cron)
+	schedule, err := cron.ParseStandard(replaceSeventhDay(trigger.Cron))
 	return &cronSchedule{schedule, location}, err
+}
+
+// replaceSeventhDay writes Sunday as 0 in the last of five fields, since the parser lacks the 7 of crontab(5).
+func replaceSeventhDay(expression string) string {
+	fields := strings.Fields(expression)
+	if len(fields) != 5 {
+		return expression
+	}
+	ranges := strings.Split(fields[4], ",")
+	for index, text := range ranges {
+		if text == "7" {
+			ranges[index] = "0"
+		} else if match := rangeToSundayPattern.FindStringSubmatch(text); match != nil {
+			firstDay, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+			step, _ := strconv.Atoi(cmp.Or(match[2], "1"))
+			if ranges[index] = fmt.Sprintf("%d-6/%d", firstDay, step); (7-firstDay)%step == 0 {
+				ranges[index] += ",0"
+			}
+		}
+	}
+	return strings.Join(append(fields[:4], strings.Join(ranges, ",")), " ")
 }
 
 // findNext returns the first occurrence after previous, or the zero time if there is none.

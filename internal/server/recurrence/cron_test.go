@@ -14,7 +14,7 @@ import (
 
 func parseTime(text string) time.Time { return require.Value(time.Parse(time.RFC3339, text)) }
 
-func TestCronAcrossDaylightSavingTime(t *testing.T) {
+func TestCronOccurrences(t *testing.T) {
 	for _, c := range []struct {
 		cron, zone, start string
 		expected          []string
@@ -24,6 +24,8 @@ func TestCronAcrossDaylightSavingTime(t *testing.T) {
 		{"30 1 * * *", "America/New_York", "2027-11-06T12:00:00Z", []string{"11-07 05:30", "11-08 06:30"}},
 		{"30 2 * * *", "Europe/Berlin", "2027-10-30T12:00:00Z", []string{"10-31 01:30", "11-01 01:30"}},
 		{"30 * * * *", "Europe/Berlin", "2027-10-31T00:00:00Z", []string{"10-31 00:30", "10-31 01:30", "10-31 02:30"}},
+		{"0 0 * * 7", "UTC", "2027-01-01T00:00:00Z", []string{"01-03 00:00", "01-10 00:00"}},
+		{"0 0 * * 3-7/2", "UTC", "2027-01-01T00:00:00Z", []string{"01-03 00:00", "01-06 00:00", "01-08 00:00"}},
 		{"@daily", "Asia/Kathmandu", "2027-01-01T00:00:00Z", []string{"01-01 18:15", "01-02 18:15"}},
 	} {
 		parsed, next := require.Value(parseCron(&umbrav1.Trigger{Cron: c.cron, TimeZone: c.zone})), parseTime(c.start)
