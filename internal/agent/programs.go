@@ -59,6 +59,8 @@ func (c *cell) grantPower(w *workspace, share float64) {
 	if grantedMilliwatts = max(0, grantedMilliwatts-devicePower); grantedMilliwatts == 0 && devicePower > 0 {
 		share = 0
 	}
+	now := c.agent.getTime()
+	w.poweredTime, w.grantedAt, w.share = w.getPoweredTime(now), now, share
 	c.setProgramGrant(w.taskID, instance, grantedMilliwatts)
 	w.instance.SetPowerShare(share)
 	usage, _ := instance.GetUsage()
@@ -149,7 +151,7 @@ func (c *cell) measureUsage(instance *ledgerpb.Instance) *ledgerpb.Usage {
 		return nil
 	}
 	usage, _ := w.metered.GetUsage()
-	energy := c.getCorePower()*usage.CPUTime.Milliseconds() + ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)*usage.Age.Milliseconds()
+	energy := c.getCorePower()*usage.CPUTime.Milliseconds() + ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)*w.getPoweredTime(c.agent.getTime())
 	return &ledgerpb.Usage{
 		Energy:          w.earlierUsage.GetEnergy() + energy,
 		CpuTime:         w.earlierUsage.GetCpuTime() + usage.CPUTime.Milliseconds(),
@@ -157,6 +159,14 @@ func (c *cell) measureUsage(instance *ledgerpb.Instance) *ledgerpb.Usage {
 		PeakMemoryBytes: max(w.earlierUsage.GetPeakMemoryBytes(), usage.PeakMemoryBytes),
 		InputBytes:      w.earlierUsage.GetInputBytes() + w.staging.GetReceivedBytes(),
 	}
+}
+
+// getPoweredTime returns the milliseconds for which the program has not been suspended by now.
+func (w *workspace) getPoweredTime(now int64) int64 {
+	if w.share == 0 {
+		return w.poweredTime
+	}
+	return w.poweredTime + now - w.grantedAt
 }
 
 // beginMetering makes the instance that has just started count toward the usage of task.

@@ -72,6 +72,9 @@ type workspace struct {
 	metered               driver.Metered
 	earlierUsage          *ledgerpb.Usage
 	need                  needEstimator
+	// poweredTime is the milliseconds for which the instance had power before grantedAt, the time of its present share.
+	poweredTime, grantedAt int64
+	share                  float64
 	// powerCap is the argument of the last SetPowerCap.
 	powerCap int64
 	// isStagingArrival is set while prepareArrival stages the inputs.

@@ -21,9 +21,9 @@ func GetDispatch(task *ledgerpb.Task) *ledgerpb.Dispatch {
 func AwaitsStart(task *ledgerpb.Task, now int64) bool { return GetDispatch(task).GetStart() > now }
 
 // MayBackfill reports whether the instance of task, which may be nil, may use power that its cell has to spare while out of contact.
-// It needs a reservation, even one that has ended, because that holds the tenant's quota.
+// It needs a reservation or a borrowed lease, even one that has ended, because that holds the tenant's quota.
 func MayBackfill(task *ledgerpb.Task) bool {
-	return GetDispatch(task) != nil && task.Phase == PhaseActive && task.Eviction == nil && len(task.Reservation) > 0 && IsAccepting(task.Decision.GetOutcome())
+	return GetDispatch(task) != nil && task.Phase == PhaseActive && task.Eviction == nil && len(GetProfile(task)) > 0 && (task.Lease == nil || IsBorrowing(task)) && IsAccepting(task.Decision.GetOutcome())
 }
 
 // checkDispatch requires that a dispatched job starts neither before its request allows, nor after its reservation has begun.
@@ -31,7 +31,7 @@ func checkDispatch(now int64, task *ledgerpb.Task) error {
 	if !AwaitsStart(task, now) {
 		return nil
 	}
-	if start := task.Dispatch.Start; start < task.Spec.EarliestStart || SumWork(task.Reservation, now, start) > 0 {
+	if start := task.Dispatch.Start; start < task.Spec.EarliestStart || SumWork(GetProfile(task), now, start) > 0 {
 		return fmt.Errorf("dispatch start=%d precedes earliest_start=%d or follows the reservation's: %w", start, task.Spec.EarliestStart, ErrMalformed)
 	}
 	return nil

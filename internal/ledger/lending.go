@@ -14,6 +14,9 @@ func IsBorrowing(task *ledgerpb.Task) bool { return task.GetLease().GetIsBorrowe
 // MayLend reports whether a cap can take back what the job leaves unused. No cap reclaims a device's power in time.
 func MayLend(spec *ledgerpb.Spec) bool { return spec.Resources == nil }
 
+// GetMinNeededPower returns the least power that a job keeps. It bounds the power that a cell's jobs declare, as a multiple of its limit.
+func GetMinNeededPower(spec *ledgerpb.Spec) int64 { return timeline.DivideUp(spec.Power, 3) }
+
 // GetNeededLoad returns the part of granted, a load of the task's profile, that its job needs.
 func GetNeededLoad(task *ledgerpb.Task, granted timeline.Load) timeline.Load {
 	if task.NeededPower == 0 || granted.Power <= task.NeededPower {
@@ -48,6 +51,17 @@ func (c *Cell) GetSpareLoad(time int64) timeline.Load {
 		return free
 	}
 	return free.Minus(c.leases.budget.At(time).Reserved)
+}
+
+// FindNextSpareChange returns the first time after time at which GetSpareLoad may change, or timeline.Forever. The cell has lenders.
+func (c *Cell) FindNextSpareChange(time int64) int64 {
+	next := int64(timeline.Forever)
+	for _, steps := range [...][]timeline.Step{c.Timeline.Steps(time), c.leases.budget.Steps(time)} {
+		if len(steps) > 1 {
+			next = min(next, steps[1].Start)
+		}
+	}
+	return next
 }
 
 // CopySpareBudget sets budget to the reservations and the lease layer from now on, in which a new lease must fit.

@@ -213,7 +213,7 @@ func (f *fill) offerLoad(w *waiter) bool {
 	task := p.state.Task(w.id)
 	if target := p.findDemotion(task, w); target > w.tier {
 		p.setTier(w, task, target, w.isSelected)
-	} else if level := w.tier; f.isLending && p.startBorrower(f.now, task, f.cell) || !f.isLending && p.startWaiter(f.now, f.start, task, f.cell) {
+	} else if level := w.tier; f.isLending && p.startBorrower(f.now, f.start, task, f.cell) || !f.isLending && p.startWaiter(f.now, f.start, task, f.cell) {
 		p.fleet.countStart(f.now, level, w, f.cell)
 		f.updateFreeLoad()
 	} else {

@@ -15,6 +15,8 @@ const gapFillCount = 32
 type gapFill struct {
 	// position is the time up to which the pass in progress has filled the cell, or 0 between passes.
 	position int64
+	// lentUntil is the same for its leases.
+	lentUntil int64
 	// missedIDs lists the waiters that the pass in progress could not pack.
 	missedIDs []uint64
 	// nextPassAt is when the next pass begins.
@@ -54,7 +56,7 @@ func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
 func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	horizon, progress := p.findHorizon(now, cell), &cell.gapFill
 	if !horizon.IsOpen(now) || now < progress.nextPassAt || cell.isCordoned {
-		progress.position, progress.missedIDs = 0, nil
+		progress.position, progress.lentUntil, progress.missedIDs = 0, 0, nil
 		return true
 	}
 	if progress.position == 0 {
@@ -72,7 +74,7 @@ func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 		}
 		progress.position = start
 	}
-	if !p.packGap(now, cell, horizon) {
+	if !p.packGap(now, cell, horizon) || !p.lendGap(now, cell, horizon) {
 		return false
 	}
 	*progress = gapFill{nextPassAt: now + (horizon.ClosesAt-horizon.OpensAt)/gapFillCount}
@@ -129,7 +131,7 @@ func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start, Producers: p.listProducers(task)}
 	if !lifecycle.IsImmediate(now, start) {
 		// The inputs are staged meanwhile, and free load may pull the start forward.
-		task.WorkTime = now
+		task.WorkTime, task.NeededPower = now, predictNeededPower(task)
 	}
 }
 

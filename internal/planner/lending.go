@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -49,23 +50,27 @@ func (p *Planner) mayBorrow(now int64, task *ledgerpb.Task, owner *tenant) bool 
 	return !isExceeded
 }
 
-// fitNewLease returns a lease on cell that begins now and covers a pending task. It is valid until the next fit.
-func (p *Planner) fitNewLease(now int64, task *ledgerpb.Task, cell *cellEntry) ([]timeline.Grant, bool) {
-	if !cell.HasLenders() || !getMinLoad(task.Spec).FitsIn(cell.GetSpareLoad(now).Max(timeline.Load{})) || p.fleet.isHeldFromTask(now, task, cell) {
+// fitNewLease returns a lease on cell that begins at start and covers a pending task. It is valid until the next fit.
+func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellEntry) ([]timeline.Grant, bool) {
+	if !cell.HasLenders() || !getMinLoad(task.Spec).FitsIn(cell.GetSpareLoad(start).Max(timeline.Load{})) || p.fleet.isHeldFromTask(now, task, cell) {
 		return nil, false
 	}
-	if _, isBlocked := p.checkHost(task, cell); isBlocked {
+	if _, isBlocked := p.checkHost(task, cell); isBlocked || start > now && !p.canDispatch(now, task, cell, start) {
 		return nil, false
 	}
 	p.committer.AddCost(1)
 	demand, budget := p.newCellDemand(now, task, cell), &p.scratch.budget
-	demand.LatestStart = demand.Start
+	demand.Start, demand.LatestStart = start, start
 	if ledger.HasAdvanceReservation(task) {
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(task)-minSpeedup)
 	}
 	cell.CopySpareBudget(budget, now)
 	ledger.AddReservations(budget, task, cell.name, -1)
-	profile, found := preemption.FitLease(budget, task, demand, p.scratch.profile)
+	planned := task
+	if !lifecycle.IsImmediate(now, start) {
+		planned = &ledgerpb.Task{NeededPower: predictNeededPower(task)}
+	}
+	profile, found := preemption.FitLease(budget, planned, demand, p.scratch.profile)
 	// A reservation would evict the borrower for its footprint, so that must leave room for another of its size.
 	if p.scratch.profile = profile; !found || !demand.Footprint.Times(2).FitsIn(cell.GetVacancy().Max(timeline.Load{})) {
 		return nil, false
@@ -80,7 +85,7 @@ func (p *Planner) nominateLease(now int64, task *ledgerpb.Task, owner *tenant, p
 		return nominee
 	}
 	tryCell := func(cell *cellEntry) bool {
-		if profile, found := p.fitNewLease(now, task, cell); found {
+		if profile, found := p.fitNewLease(now, now, task, cell); found {
 			nominee = nomination{cell: cell, profile: profile, isBorrowed: true, cause: p.findBlockingCause(now, task, cell, false)}
 		}
 		return nominee.cell != nil
@@ -99,13 +104,13 @@ func convertToLease(now int64, task *ledgerpb.Task) {
 	task.Lease, task.Reservation = &ledgerpb.Lease{Segments: task.Reservation, GrantedAt: now, ExpiresAt: task.Spec.Deadline, IsBorrowed: true}, nil
 }
 
-// startBorrower starts a pending task on a lease of the cell, and reports whether it has.
-func (p *Planner) startBorrower(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
+// startBorrower starts a pending task on a lease of the cell from start on, and reports whether it has.
+func (p *Planner) startBorrower(now, start int64, old *ledgerpb.Task, cell *cellEntry) bool {
 	owner := p.getTenant(old.Tenant)
 	if _, isBlocked := p.checkPolicy(old, owner); isBlocked || ledger.IsStarted(old) || !p.mayBorrow(now, old, owner) {
 		return false
 	}
-	profile, found := p.fitNewLease(now, old, cell)
+	profile, found := p.fitNewLease(now, start, old, cell)
 	if !found {
 		return false
 	}
@@ -179,6 +184,31 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 		}
 	}
 	return !cell.HasLenders() || p.runFill(fill{now: now, start: now, cell: cell, isLending: true})
+}
+
+// predictNeededPower returns the Task.NeededPower of a job that starts out of contact, whose agent cannot report it in time. That is its
+// expected mean over its whole profile: backfill starts the next job whenever one ends early, so the cell needs enough work, at any planned time.
+func predictNeededPower(task *ledgerpb.Task) int64 {
+	meanPower := timeline.MulDiv(ledger.GetExpectedPower(task), min(ledger.GetExpectedDuration(task), ledger.GetInitialDuration(task)), ledger.GetInitialDuration(task))
+	if power := max(meanPower, ledger.GetMinNeededPower(task.Spec)/2); power < task.Spec.Power && ledger.MayLend(task.Spec) {
+		return power
+	}
+	return 0
+}
+
+// lendGap dispatches waiters into the load that is spare until the cell's next contact. It returns false if it must continue in the next Tick.
+func (p *Planner) lendGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool {
+	for progress := &cell.gapFill; now >= horizon.FillsAt && cell.HasLenders(); {
+		start := cell.FindNextSpareChange(max(now, progress.lentUntil))
+		if start >= horizon.End {
+			break
+		}
+		if p.committer.AddCost(1); !p.committer.IsWithinCostLimit() || !p.runFill(fill{now: now, start: start, cell: cell, isLending: true}) {
+			return false
+		}
+		progress.lentUntil = start
+	}
+	return true
 }
 
 // borrower holds enough for most visits of its cell to skip a borrowing task without reading its record.

@@ -7,12 +7,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-const (
-	// maxOvercommitment bounds the power that jobs declare, as a multiple of their caps.
-	maxOvercommitment = 3
-	// A lower need is reported only if it is at most maxReportedPercent of the recorded one.
-	maxReportedPercent = 90
-)
+// A lower need is reported only if it is at most maxReportedPercent of the recorded one.
+const maxReportedPercent = 90
 
 // Lending is an [Effects] that measures its programs, and can hold one below its power share.
 type Lending interface {
@@ -54,7 +50,7 @@ func (c *Cell) SetNeededPower(taskID uint64, power int64) bool {
 // setNeededPower reports whether it has changed the need.
 func (j *job) setNeededPower(power int64) bool {
 	spec := j.origin.Spec
-	power = min(max(power, (spec.Power+maxOvercommitment-1)/maxOvercommitment), spec.Power)
+	power = min(max(power, ledger.GetMinNeededPower(spec)), spec.Power)
 	if !ledger.MayLend(spec) || power == j.loan.neededPower {
 		return false
 	}

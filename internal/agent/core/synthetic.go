@@ -51,11 +51,11 @@ func measureSyntheticUsage(spec *ledgerpb.Spec, workDone int64) *ledgerpb.Usage 
 func (c *Cell) meterSyntheticJob(j *job) {
 	const syntheticMeterTime = 250
 	spec := j.task.Spec
-	if spec.SyntheticUsage.GetPower() == 0 || j.loan.neededPower != 0 {
+	if spec.Exec != nil || spec.SyntheticUsage.GetPower() == 0 && j.task.NeededPower == 0 || j.loan.neededPower != 0 {
 		return
 	}
 	if missingWork := ledger.GetResumePoint(j.origin).GetWorkDone() + spec.Power*syntheticMeterTime - j.workDone; missingWork <= 0 {
-		j.setNeededPower(spec.SyntheticUsage.Power)
+		j.setNeededPower(cmp.Or(spec.SyntheticUsage.GetPower(), spec.Power))
 	} else if len(ledger.GetProfile(j.task)) > 0 {
 		j.wakeBy(max(c.now, ledger.GetProfile(j.task)[0].Start-c.clockOffset) + syntheticMeterTime)
 	}

@@ -34,3 +34,16 @@ func TestBorrowerFinishesBehindASlowLink(t *testing.T) {
 		`{"at":1000,"type":"end"}`)
 	expectNear(t, "started underdeclared jobs that finished", report.FinishedUnderdeclared.Share*float64(report.FinishedUnderdeclared.Count), 1)
 }
+
+func TestPredictedUnusedPowerIsLentThroughAGap(t *testing.T) {
+	const job = `"power_watts":200,"actual_power_watts":80,"duration_seconds":100,"actual_duration_seconds":100,"deadline_seconds":1000`
+	lines := []string{oneCell, formatSubmit(1, "first", job)}
+	for index := range 130 {
+		lines = append(lines, formatSubmit(190, fmt.Sprint(index), job))
+	}
+	report := evaluateLines(t, append(lines, `{"at":200,"type":"link","link":"ground","down":true,"for_seconds":1000,"planned":true}`, `{"at":1300,"type":"end"}`)...)
+	// Reservations alone would finish 50 jobs by their deadline, and the budget allows 125.
+	if count := report.GoodputWattSeconds / (80 * 100); count < 90 {
+		t.Errorf("%v jobs finished in time, expected at least 90", count)
+	}
+}

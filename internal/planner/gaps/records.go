@@ -26,8 +26,8 @@ func followInstance(now int64, old, task *ledgerpb.Task) {
 		}
 		return
 	}
-	if start > now && len(task.Reservation) > 0 {
-		start = max(now, task.Reservation[0].Start)
+	if profile := ledger.GetProfile(task); start > now && len(profile) > 0 {
+		start = max(now, profile[0].Start)
 	}
 	if isFirstStart {
 		task.StartedAt = start
