@@ -42,6 +42,8 @@ type taskHistory struct {
 	// instance is the last one that a cell has started, at startedAt, or nil.
 	instance                  *job
 	firstStartedAt, startedAt time.Duration
+	// reclaimedAt is when it last took back power that it had lent, which displaces others as a start does.
+	reclaimedAt time.Duration
 	// wasDrained is set if its cell has been draining since then.
 	wasDrained bool
 	// displacerIDs lists the tasks that have each explained one restart.
@@ -74,6 +76,9 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 		c.histories[task.Id].feasibleSince = 0
 		c.updateFeasibility(task)
 	}
+	if lent := old.GetNeededPower(); lent != 0 && task.Epoch == old.Epoch && (task.NeededPower == 0 || task.NeededPower > lent) {
+		c.histories[task.Id].reclaimedAt = c.shard.cluster.Now()
+	}
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
 	}
@@ -104,7 +109,7 @@ func (c *contentionChecker) checkRestart(started *job) {
 	}
 	cluster.counters["restarts checked"]++
 	for _, other := range listByKey(c.histories) {
-		if other != history && other.instance != nil && other.startedAt > previousStart &&
+		if other != history && other.instance != nil && max(other.startedAt, other.reclaimedAt) > previousStart &&
 			c.sharesBudget(other.instance.task, previous.task) && !slices.Contains(history.displacerIDs, other.instance.task.Id) {
 			history.displacerIDs = append(history.displacerIDs, other.instance.task.Id)
 			return
