@@ -23,7 +23,21 @@ The agent needed no second mechanism either: it lowers each demand to the job's 
 **Wrong guess: a borrower should keep slack for a reservation.** Ending leases before half of the slack was gone gave 0.884 with 99.6% of the accepted tasks finished, and before
 a fifth 0.872 with 98.5%. Using all of it gave 0.897 with 99.9%: a lease that ends early turns into preemption. A lease now keeps 3 s.
 
+**Surprise cuts made a cascade.** In the default wave of 150 s on 96 cells, a borrower that lost its lease could only get a reservation. It moved, counted with its whole declaration on its target, and displaced borrowers there.
+
+| Change, each on top of the last | Goodput | Accepted tasks finished | Moves a task |
+| --- | --- | --- | --- |
+| None | 0.813 | 0.908 | 0.34 |
+| A suspended job may resume on a new lease | 0.854 | 0.963 | 0.27 |
+| A move keeps the job's measured need (chosen) | 0.871 | 0.970 | 0.25 |
+| Not kept: a move avoids targets with leases | 0.874 | 0.970 | 0.22 |
+| Not kept: a displaced lease takes only what the others leave | 0.879, but 0.858 against 0.865 on 48 cells | 0.977 | 0.20 |
+
+Letting such jobs only postpone others halved the planner's time, but cost 0.01 to 0.07 of goodput. The planner needs 1.5 to 2 ms a task here, against 0.13 ms with true declarations, mostly to search for preemptions.
+
 The simulation found one bug, in 500 seeds: a lease that was extended into a window was evicted without a scheduled eviction, because windows after its old end had been skipped.
+
+A lease that was renewed for 300 ms had ended before a relay delivered it, once a second for nine hours. A renewal is now padded by up to 3 s.
 
 ## Programs
 

@@ -182,9 +182,9 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	if task.Move != nil {
 		c.MoveCount += int(sign)
 	}
+	c.leases.countTask(task, c.Name, sign)
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
-		c.leases.countTask(task, sign)
 		c.sampleJob(task, sign)
 	}
 	if HasJobExited(task) {

@@ -78,10 +78,11 @@ func (l *leaseLayer) listGrants(now int64) iter.Seq[timeline.Grant] {
 	}
 }
 
-// countTask adds task, an instance on the layer's cell, multiplied by sign, which is 1 or -1.
-func (l *leaseLayer) countTask(task *ledgerpb.Task, sign int64) {
-	isLessee := IsRevocable(task) && task.Lease != nil
-	if IsRevocable(task) && !isLessee {
+// countTask adds task, an instance on the layer's cell or moving to it, multiplied by sign, which is 1 or -1.
+func (l *leaseLayer) countTask(task *ledgerpb.Task, cellName string, sign int64) {
+	isRevocable := task.Cell == cellName && IsRevocable(task)
+	isLessee := isRevocable && task.Lease != nil
+	if isRevocable && !isLessee {
 		l.evictionCount += int(sign)
 	}
 	if !isLessee && !IsLending(task) {
@@ -91,7 +92,7 @@ func (l *leaseLayer) countTask(task *ledgerpb.Task, sign int64) {
 		budget := timeline.New()
 		l.budget = &budget
 	}
-	AddLeasedLoad(l.budget, task, sign)
+	AddLeasedLoad(l.budget, task, cellName, sign)
 	if IsLending(task) {
 		l.lenderCount += int(sign)
 	}

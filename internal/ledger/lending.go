@@ -28,13 +28,17 @@ func GetNeededLoad(task *ledgerpb.Task, granted timeline.Load) timeline.Load {
 // IsLending reports whether the task, which may be nil, has an instance that needs less than it declares.
 func IsLending(task *ledgerpb.Task) bool { return IsStarted(task) && task.NeededPower != 0 }
 
-// AddLeasedLoad adds to budget, multiplied by sign, the power and heat that task has in its cell's lease
-// layer: what it needs of its lease, or the negative of what it does not need of its reservation.
-func AddLeasedLoad(budget *timeline.Timeline, task *ledgerpb.Task, sign int64) {
-	for _, segment := range GetProfile(task) {
+// AddLeasedLoad adds to budget, multiplied by sign, the power and heat that task has in the lease layer of the named cell, which is its cell
+// or move target: what it needs of its lease, or the negative of what it does not need of its reservation.
+func AddLeasedLoad(budget *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
+	segments, isLease := GetProfile(task), task.Lease != nil
+	if task.Cell != cellName {
+		segments, isLease = task.Move.GetReservation(), false
+	}
+	for _, segment := range segments {
 		granted := timeline.Load{Power: segment.Power, Heat: segment.Heat}
 		load := GetNeededLoad(task, granted)
-		if task.Lease == nil {
+		if !isLease {
 			load = load.Minus(granted)
 		}
 		budget.Add(segment.Start, segment.End, load.Times(sign))

@@ -168,13 +168,13 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 	}
 }
 
-// lendSpareLoad gives what is spare on the cell to its slowed borrowers, and then to waiters. It returns false if it has stopped at maxChangesPerPass.
+// lendSpareLoad gives what is spare on the cell to its slowed borrowers, its suspended jobs, and then to waiters. It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= cell.GetSpareLoad(now).Power }) {
 		demand, budget := preemption.NewLeaseDemand(now, old), &p.scratch.budget
 		demand.End = lifecycle.GetReservationEnd(old) - minSpeedup
 		cell.CopySpareBudget(budget, now)
-		ledger.AddLeasedLoad(budget, old, -1)
+		ledger.AddLeasedLoad(budget, old, cell.name, -1)
 		p.committer.AddCost(1)
 		profile, found := preemption.FitLease(budget, old, demand, p.scratch.profile)
 		if p.scratch.profile = profile; found {
@@ -183,7 +183,35 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}
+	for _, entry := range slices.Clone(cell.slowed) {
+		if !entry.isCovered && !entry.isOverrunning && cell.HasLenders() {
+			p.resumeOnLease(now, p.state.Task(entry.id))
+		}
+	}
 	return !cell.HasLenders() || p.runFill(fill{now: now, start: now, cell: cell, isLending: true})
+}
+
+// resumeOnLease gives an instance whose profile has ended a lease that covers it on its own cell, if there is one.
+func (p *Planner) resumeOnLease(now int64, old *ledgerpb.Task) {
+	if old.GetPhase() != ledger.PhaseActive || old.Lease != nil || lifecycle.GetReservationEnd(old) > now || ledger.HasScheduledEviction(old) {
+		return
+	}
+	cell, owner := p.fleet.cells.Get(old.Cell), p.getTenant(old.Tenant)
+	if _, isBlocked := p.checkQuota(old, owner); isBlocked || !cell.HasLenders() || !cell.isSchedulable || !p.mayBorrow(now, old, owner) {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	lifecycle.ReplaceProfile(now, task, nil)
+	convertToLease(now, task)
+	cell.CopySpareBudget(&p.scratch.budget, now)
+	p.committer.AddCost(1)
+	profile, found := preemption.FitLease(&p.scratch.budget, task, preemption.NewLeaseDemand(now, task), p.scratch.profile)
+	if p.scratch.profile = profile; !found {
+		return
+	}
+	lifecycle.ReplaceProfile(now, task, profile)
+	lifecycle.DecideTask(now, task, lifecycle.FindShortfall(&cell.Timeline, now, old))
+	_ = p.committer.CommitTasks(now, task)
 }
 
 // predictNeededPower returns the Task.NeededPower of a job that starts out of contact, whose agent cannot report it in time. That is its

@@ -102,3 +102,17 @@ func TestBorrowerThatOverrunsKeepsItsPower(t *testing.T) {
 	expectEqual(t, "is overrunning", ledger.IsOverrunning(task) && !ledger.IsBorrowing(task), true)
 	expectEqual(t, "seconds of run time", ledger.EstimateWorkDone(task, s.now)/task.Spec.Power/second, 60)
 }
+
+func TestSuspendedBorrowerResumesOnALaterLease(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("owner", 1500, 10*minute, 10*minute+second, asCritical)
+	s.reportNeed("owner", 600)
+	s.submit("borrower", 1000, 2*minute, 5*minute)
+	s.reportNeed("owner", 1500)
+	s.expectDecision("borrower", umbrav1.Outcome_OUTCOME_DEFERRED, "PREEMPTED")
+	s.advance(minute)
+	s.reportNeed("owner", 600)
+	s.expectBorrowing("borrower", true)
+	s.advance(3 * minute)
+	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}

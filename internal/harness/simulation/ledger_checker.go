@@ -493,11 +493,11 @@ func (l *ledgerChecker) findExcessBefore(cell *ledgerpb.Cell, segments []*ledger
 func (l *ledgerChecker) listSegments(cellName string) (reserved, needed []*ledgerpb.Segment) {
 	for _, task := range l.liveTasks {
 		if task.Cell == cellName {
-			reserved, needed = append(reserved, task.Reservation...), append(needed, listNeededSegments(task)...)
+			reserved, needed = append(reserved, task.Reservation...), append(needed, listNeededSegments(task, task.Reservation, task.Lease.GetSegments())...)
 		}
 		if move := task.Move; move.GetTarget() == cellName {
 			incoming := append(slices.Clip(move.Reservation), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
-			reserved, needed = append(reserved, incoming...), append(needed, incoming...)
+			reserved, needed = append(reserved, incoming...), append(needed, listNeededSegments(task, incoming)...)
 		}
 	}
 	return reserved, needed

@@ -32,9 +32,9 @@ func (a *agent) SetPowerCap(taskID uint64, power int64) {
 	}
 }
 
-// listNeededSegments returns what the task needs of the segments of its reservation and its lease.
-func listNeededSegments(task *ledgerpb.Task) (needed []*ledgerpb.Segment) {
-	for _, segments := range [][]*ledgerpb.Segment{task.Reservation, task.Lease.GetSegments()} {
+// listNeededSegments returns what the task needs of the segments of profiles.
+func listNeededSegments(task *ledgerpb.Task, profiles ...[]*ledgerpb.Segment) (needed []*ledgerpb.Segment) {
+	for _, segments := range profiles {
 		for _, segment := range segments {
 			if power := task.NeededPower; power != 0 && power < segment.Power {
 				segment = &ledgerpb.Segment{Start: segment.Start, End: segment.End, Power: power, Heat: segment.Heat * power / segment.Power}

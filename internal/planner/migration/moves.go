@@ -251,8 +251,9 @@ func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *led
 	if final := ledger.GetResumePoint(task); ledger.HasData(final.Content) && !slices.Contains(final.Holders, move.Target) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "target cell %q has not verified the checkpoint", move.Target)
 	}
+	neededPower := task.NeededPower
 	lifecycle.FenceInstance(now, task)
-	task.Cell, task.Eviction = move.Target, nil
+	task.Cell, task.Eviction, task.NeededPower = move.Target, nil, neededPower
 	task.Reservation = slices.DeleteFunc(slices.Clone(move.Reservation), func(segment *ledgerpb.Segment) bool { return segment.End <= now })
 	m.placer.DecideOrReject(now, task, move.Reason)
 	return nil

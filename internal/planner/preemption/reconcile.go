@@ -176,8 +176,8 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 	if task.Spec.Resources != nil && (task.Lease == nil || task.Cell != name) {
 		r.devices.AddTask(task, ledger.GetDeviceMask(task, name))
 	}
-	if ledger.IsLending(task) && task.Lease == nil && task.Cell == name {
-		ledger.AddLeasedLoad(&r.budget, task, 1)
+	if ledger.IsLending(task) && r.isPresent(task) && (task.Lease == nil || task.Cell != name) {
+		ledger.AddLeasedLoad(&r.budget, task, name, 1)
 	}
 	if ledger.IsRevocable(task) && task.Cell == name {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
