@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -144,4 +145,17 @@ func describeLink(steps []*umbrav1.LinkStep, now time.Time) string {
 		}
 	}
 	return state + " indefinitely"
+}
+
+// addContactWarning says so if the cell of task is silent, which changes no committed decision. The task is shown even if the planner is too busy to tell.
+func addContactWarning(ctx context.Context, cluster *connection, rows *table, task *umbrav1.Task) {
+	if task.Cell == "" || task.FinishedAt != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	response, _ := cluster.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestId})
+	if reason := response.GetOutlook().GetReason(); reason.GetCode() == umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE {
+		rows.addField("Warning", reason.Message)
+	}
 }

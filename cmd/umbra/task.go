@@ -28,7 +28,10 @@ func newTaskGetCommand() *cobra.Command {
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := cluster.Tasks.GetTask(command.Context(), &umbrav1.GetTaskRequest{Tenant: cluster.tenant, RequestId: arguments[0]})
-			return printResponse(command, response.GetTask(), err, func(rows *table) { addTaskDetails(rows, response.Task, time.Now()) })
+			return printResponse(command, response.GetTask(), err, func(rows *table) {
+				addTaskDetails(rows, response.Task, time.Now())
+				addContactWarning(command.Context(), cluster, rows, response.Task)
+			})
 		}),
 	}
 }

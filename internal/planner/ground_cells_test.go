@@ -89,8 +89,8 @@ func TestGroundCellRunsNoJobEvenWithLimits(t *testing.T) {
 
 	task := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "a", RequestId: "pinned", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
 
-	if task.Cell != "" {
-		t.Errorf("task = %v, expected no cell", task)
+	if task.Status != pb.Status_STATUS_REJECTED {
+		t.Errorf("task = %v, expected a rejection", task)
 	}
 }
 

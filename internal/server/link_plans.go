@@ -75,3 +75,11 @@ func readLinkPlan(ctx context.Context, shards shardclient.Client, shard uint32, 
 	setting, err := shards.ReadSetting(ctx, shard, ledger.GetLinkPlanKey(platform))
 	return ledger.DecodeLinkPlan(setting), err
 }
+
+// findAwaitedPlatform returns the one platform whose contact the decision of task waits for, or "".
+func findAwaitedPlatform(task *ledgerpb.Task) string {
+	if platforms := task.GetSpec().GetPlatforms(); len(platforms) == 1 && task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL {
+		return platforms[0]
+	}
+	return task.GetDecision().GetSilentPlatform()
+}

@@ -95,7 +95,7 @@ func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainT
 		return nil, err
 	}
 	response.Outlook = convertUncommittedDecision(prospective.Task)
-	if platform := prospective.Task.GetDecision().GetSilentPlatform(); platform != "" {
+	if platform := findAwaitedPlatform(prospective.Task); platform != "" {
 		plan, err := readLinkPlan(ctx, s.shards, shard, platform)
 		if err != nil {
 			return nil, err

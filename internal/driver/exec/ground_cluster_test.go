@@ -3,6 +3,7 @@ package exec_test
 import (
 	"bytes"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,12 +64,20 @@ func TestGroundCellsServeTenantsWhilePlatformsAreOutOfContact(t *testing.T) {
 			job.submit("copy", spec)
 			job.waitForState("copy", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 			require.WaitUntil(t, "the result is on the ground", func() bool { return countGroundCopies() > 3 })
+			spec = newScriptSpec(`echo started; sleep 600`)
+			spec.Platforms = []string{"p0"}
+			job.submit("long", spec)
+			job.waitForLog("long", "started")
 			setLink(umbrav1.LinkKind_LINK_KIND_GROUND, true)
-			require.Value(fleet.SetLinkPlan(t.Context(), &umbrav1.SetLinkPlanRequest{Platform: "p0", GroundLink: gap}))
+			contact := &umbrav1.LinkStep{Start: timestamppb.New(time.Now().Add(time.Hour)), BitsPerSecond: 1e9}
+			require.Value(fleet.SetLinkPlan(t.Context(), &umbrav1.SetLinkPlanRequest{Platform: "p0", GroundLink: append(gap, contact)}))
 
 			job.requireFile(filepath.Join(job.downloadOutputs("copy"), "copy"), content)
 			job.requireLogs("copy", "done\n")
 			require.WaitUntil(t, "the cell shows its gap", func() bool { return getCell("p0-c0").OutOfContact != nil })
+			require.WaitUntil(t, "task get shows the gap", func() bool {
+				return strings.Contains(job.runCommand("task", "get", "long", "--tenant", clustertest.TenantName), "out of contact until "+contact.Start.AsTime().Format(time.RFC3339))
+			})
 			if !getCell("g0-c0").Ground || getCell("p0-c0").Ground {
 				t.Error("Cell.ground is wrong, expected it for g0-c0 and not for p0-c0")
 			}

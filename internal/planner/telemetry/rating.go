@@ -96,8 +96,11 @@ func (s *RatingSet) summarize() {
 	}
 }
 
-// ComputeRating returns the rating of one cell.
+// ComputeRating returns the rating of one cell. That of a ground cell is zero, which no RatingSet counts.
 func ComputeRating(cell *ledgerpb.Cell) timeline.Load {
+	if ledger.IsGround(cell) {
+		return timeline.Load{}
+	}
 	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Devices: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
 	if cell.Agent != nil {
 		rating = ledger.GetCapacity(cell)

@@ -79,7 +79,7 @@ func DescribeContact(plan *ledgerpb.LinkPlan, task *ledgerpb.Task, now int64) st
 	if plan.IsGroundLinkEstimated {
 		text += " by an estimate from its last contacts"
 	}
-	if resultAt := ledger.FindNextContact(plan.GroundLink, max(now, task.Decision.GetWindowEnd())); resultAt != timeline.Forever {
+	if resultAt := ledger.FindNextContact(plan.GroundLink, max(now, task.Decision.GetWindowEnd())); resultAt != timeline.Forever && !task.Decision.GetWindowUnlikely() {
 		text += ", and the result is expected from " + formatTime(resultAt)
 	}
 	return text
