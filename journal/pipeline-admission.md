@@ -24,15 +24,25 @@ shares decide who gets that supply, and a batch pipeline gets only what is left.
 (*) Measured while every generated task made as much heat as it drew power. The bound takes the lower of the fleet's total power and total heat, so it was 4% too high there, and independent tasks reached 0.937. The
 generator has drawn heat ratios since.
 
-So the queue is the admission test. It already knows priorities, shares, quotas, pins and every resource, and it does not care how wrong the declarations are. The latest start keeps 60% of the slack
-for the later stages, but at most 70% of the critical path, so that a batch with a distant deadline can still fill the time until then.
+So the queue is the admission test. It already knows priorities, shares, quotas, pins and every resource, and it does not care how wrong the declarations are. The latest start keeps half of the slack
+for the later stages, but at most half of the critical path, so that a batch with a distant deadline can still fill the time until then.
 
 ## Telling the tenant at once
 
-The queue alone rejects late: 17% of the offered work, all at its latest start. Two tests move 13 of those points to the first second, and cost no goodput.
+The queue alone rejects late: 17% of the offered work, all at its latest start. Two tests move most of that to the first second.
 
-- Each queue measures the work that began while one of its pipelines waited. Once a pipeline has missed its start, a new one is rejected if the backlog ahead exceeds 35% of what that rate starts in time. At 100%, only 5 points were early.
+- Each queue measures the work that began while one of its pipelines waited. Once a pipeline has missed its start, a new one is rejected if the backlog ahead exceeds 70% of what that rate starts in time.
 - The admitted work that is due by the deadline must fit in 90% of the supply. A tenant within its weighted share of that is exempt.
+
+Both constants trade. A rejection is a loss if the overload then ends, as it does in the last hours of `generate mission` (here 24 cells for 16 hours, with pipelines as its only difficulty):
+
+| Share of the rate; margin of slack and path | Rejected at once | This workload | At 2.5 times the budget | Mission |
+| --- | --- | --- | --- | --- |
+| 35%; 60% and 70% | 78% | 0.924 | 0.929 | 0.886 |
+| 60%; 40% and 40% | 70% | | 0.926 | 0.913 |
+| 100%; 40% and 40% | 52% | 0.924 | 0.896 | 0.947 |
+
+The chosen 70%, 50% and 50% lie between the last two.
 
 The fluid plan's estimate for the first stage rejected nothing, and for the largest stage it moved 1 to 6 points and left goodput unchanged. A measured rate for each tenant gained only where the next section gains more. Both are gone.
 
@@ -46,6 +56,11 @@ started; until then its later stages are provisional, and compete like first one
 The API has no call for a whole pipeline, clients send first stages before their consumers, and tenants must need no new field. An accepted task is never rejected with its pipeline.
 So while tasks wait for capacity and some pipeline is live, a task with a group waits 0.1 to 1 s for consumers. On a fleet with free capacity it starts at once, and a pipeline that is too long by its declarations is only warned:
 declarations are three times too high at the median, and rejecting it would break programs that work today.
+
+## Declarations that fit only at first
+
+In the mission with false run times, 4.7% of the work was still wasted. A later stage that declared 664 minutes, and needed 49, fitted a deadline of 743 and so kept its declaration. It expired after 79 minutes, while its producer ran.
+An expired stage that is blocked, or continues a pipeline, is now planned again from its tenant's present profiles. Goodput rose from 0.836 to 0.871, and 1.1% is wasted.
 
 ## State
 

@@ -4,9 +4,11 @@ import (
 	"strings"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -91,4 +93,17 @@ func (p *Planner) endPipelineWait(now int64, w *waiter, old *ledgerpb.Task) {
 	}
 	task := lifecycle.CopyTask(old)
 	p.commitRetry(now, w, old, append(p.admitTask(now, task, w.owner), task)...)
+}
+
+// replanExpiredStage reports whether task, a new record that has expired, is a later stage that can wait on with a shorter plan. A declaration that
+// fitted the whole time to the deadline need not fit what the earlier stages leave of it, and their work would be lost with the task.
+func (p *Planner) replanExpiredStage(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
+	isLaterStage := ledger.IsBlocked(task) && !ledger.IsAbandoned(task) || ledger.ContinuesPipeline(task)
+	if !isLaterStage || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task) {
+		return false
+	}
+	if !ledger.IsBlocked(task) {
+		lifecycle.DecideTask(now, task, cause)
+	}
+	return true
 }

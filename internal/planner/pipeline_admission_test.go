@@ -152,3 +152,16 @@ func TestStagesOfAFailedPipelineAreAbandonedUntilItIsRequeued(t *testing.T) {
 	s.advance(29 * minute)
 	s.expectStatus("merge", pb.Status_STATUS_SUCCEEDED)
 }
+
+// The consumer's declaration meets the deadline only if its producer takes no time.
+func TestLaterStageIsPlannedAgainWhenItsDeclarationNoLongerFits(t *testing.T) {
+	for _, disablesPrediction := range []bool{false, true} {
+		s := newTestShard(t, 1, 1)
+		s.finishPrograms("earlier", 1)
+		timeout := int64(declaredTime + trueTime/2)
+		s.submit("producer", 100, trueTime, timeout, dependingOn())
+		s.submit("consumer", 100, declaredTime, timeout, dependingOn("producer"), mayOverrun, func(spec *pb.Spec) { spec.DisablePrediction = disablesPrediction })
+		s.advance(trueTime + second)
+		expectEqual(t, "whether the consumer has started", s.tasks["consumer"].StartedAt != 0, !disablesPrediction)
+	}
+}

@@ -23,8 +23,8 @@ const (
 // The latest start of a pipeline.
 const (
 	// It keeps marginSlackPercent of its slack for its later stages, but at most marginPathPercent of its critical path.
-	marginSlackPercent = 60
-	marginPathPercent  = 70
+	marginSlackPercent = 50
+	marginPathPercent  = 50
 	// A pipeline without any slack may wait for the time to its deadline over overstatedWaitDivisor.
 	overstatedWaitDivisor = 4
 	// One that is late without competitors is reviewed again after its wait over lateReviewDivisor.
@@ -39,7 +39,7 @@ const (
 	usablePercent = 90
 	tailPercent   = 50
 	// A queue may hold ratePercent of what its measured rate would start in time, since more urgent arrivals take the rest.
-	ratePercent = 35
+	ratePercent = 70
 	// A measurement holds for rateLifetimeFactor times its duration, and for waits of maxExtrapolationFactor times that duration.
 	rateLifetimeFactor     = 2
 	maxExtrapolationFactor = 4
