@@ -29,6 +29,10 @@ Three variants stand for the rest: "two" is the default, with two of eight platf
 Moves and saves reserve a `timeline.Link`, since their sizes and times are known. A result has neither: its declared size is only a bound, often a hundred times too high, and its time follows from a run time that is three times too high.
 A reservation from those would idle the links. A meter has the true sizes, and its pending part reacts within one report. A staging estimate divides the link's rate by the load that the meter shows.
 
+## On fresh seeds
+
+Seeds 101 to 103 give 0.992, 0.987 and 0.971 in virtual time, with 0.5% to 1.9% wasted. Seed 201 for 240 s gave 0.995 there, and 0.973 on real processes with every promise held, in one run at a load average of 180 on 32 cores.
+
 ## What remains
 
 With the power at 90% as well, the goodput is 0.74, and at 120% it is 0.65. A job holds its power while its input arrives, which costs 8 to 9 points, and a platform of four cells often lacks the power beside the data.
@@ -43,3 +47,5 @@ Staging an input before the reservation begins would recover the first.
 | A spool directory, with the tenant's token in each entry (chosen) | It needs no new call and no socket, survives every restart, and quotas and audits apply as for an upload. A token can expire in the spool. |
 
 The agent links the staged file into its store, and then makes the empty last call of an upload, which replicates, measures and commits as usual.
+
+Ingesting 200 MiB with `--wait` took 1.6 to 1.9 s on loopback, against 4.2 s for an upload. When the name belonged to another shard, the upload over the agent's session took 30 s, since its parts are small.

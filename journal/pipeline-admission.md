@@ -66,3 +66,8 @@ An expired stage that is blocked, or continues a pipeline, is now planned again 
 
 Only three marks are in the ledger: begun, provisional and abandoned. A review finds a pipeline by a search of the dependency graph, bounded at 2,048 stages. An earlier draft merged sets as
 stages arrived, which depended on the order in which a replica loads its tasks.
+
+## On fresh seeds
+
+Seeds 101 to 103 give 0.922, 0.924 and 0.924 in virtual time, with 0.3% to 0.4% wasted. Every accepted task finished and every reserved window was kept. Small tenants got 99% of their standard work, and the worst-served tenant 45% to 56% of all of its work.
+On seed 1, pipelines of 2 to 5, 6 to 8 and more stages finished 81%, 82% and 85% of their work. `wave` with seed 101 reaches 0.956.

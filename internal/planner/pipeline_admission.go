@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"strings"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -44,7 +42,13 @@ func (p *Planner) EstimateStageOverhead(task *ledgerpb.Task) int64 {
 // IsContended reports whether more than a few tasks wait for capacity.
 func (p *Planner) IsContended() bool {
 	count := p.fleet.all.queues.count
+	for _, pool := range p.fleet.constrainedPools {
+		count += pool.queues.count
+	}
 	for _, platform := range p.fleet.platforms {
+		if count >= minShortBacklog {
+			break
+		}
 		count += platform.queues.count
 	}
 	return count >= minShortBacklog
@@ -52,7 +56,8 @@ func (p *Planner) IsContended() bool {
 
 // IdentifyQueue returns a key that is equal for the pending tasks which wait for the same capacity with the same precedence.
 func (p *Planner) IdentifyQueue(task *ledgerpb.Task) pipelines.QueueKey {
-	key := pipelines.QueueKey{Tier: int(p.findWaiterTier(task, p.getTenant(task.Tenant), p.backlog.waiters[task.Id])), Platforms: strings.Join(task.Spec.Platforms, ",")}
+	_, constraints := extractConstraints(task.Spec)
+	key := pipelines.QueueKey{Tier: int(p.findWaiterTier(task, p.getTenant(task.Tenant), p.backlog.waiters[task.Id])), Constraints: constraints}
 	if key.Tier == int(tierOverQuota) {
 		key.Tenant = task.Tenant
 	}

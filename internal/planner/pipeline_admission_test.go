@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 )
 
 // submitChain submits stages named prefix0, prefix1 and so on, each of which depends on the one before, and returns their request IDs.
@@ -164,4 +165,14 @@ func TestLaterStageIsPlannedAgainWhenItsDeclarationNoLongerFits(t *testing.T) {
 		s.advance(trueTime + second)
 		expectEqual(t, "whether the consumer has started", s.tasks["consumer"].StartedAt != 0, !disablesPrediction)
 	}
+}
+
+func TestPipelinesThatWaitForOtherCellsHaveOtherQueues(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.equipCell("p0-c0", 1, map[string]string{"sensor": "sar"})
+	keys := map[pipelines.QueueKey]bool{}
+	for index, option := range []specOption{withHeat(90), onPlatform("p0"), withDevices(1000), withRequirement("sensor", "sar")} {
+		keys[s.planner.IdentifyQueue(s.submit(fmt.Sprint("task", index), 100, minute, hour, option, startingAt(s.now+minute)))] = true
+	}
+	expectEqual(t, "number of queues", len(keys), 4)
 }

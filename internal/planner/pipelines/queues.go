@@ -11,8 +11,9 @@ import (
 
 // QueueKey identifies the first stages that wait for the same capacity with the same precedence.
 type QueueKey struct {
-	Tier      int
-	Platforms string
+	Tier int
+	// Constraints encodes their platforms, requirements and devices.
+	Constraints string
 	// Tenant is empty unless they wait for its quota.
 	Tenant string
 }
