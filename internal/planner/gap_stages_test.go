@@ -1,0 +1,45 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newShardWithDispatchedStages returns a chain of three tasks of 30 s, whose last two follow the first in the gap.
+func newShardWithDispatchedStages(t *testing.T) *testShard {
+	s := newShardBeforeGap(t)
+	s.hasManualExits = true
+	s.submitChain("stage", 3, 100, 30*second, hour, func(spec *pb.Spec) { spec.MaxAttempts = 2 })
+	s.advance(19 * second)
+	for _, requestID := range []string{"stage1", "stage2"} {
+		expectEqual(t, "producers of "+requestID, len(ledger.GetProducers(s.tasks[requestID])), 1)
+	}
+	return s
+}
+
+func TestStageCommitsOnlyAfterItsProducer(t *testing.T) {
+	s := newShardWithDispatchedStages(t)
+	stage := s.tasks["stage1"]
+	s.advance(70 * second)
+
+	expectEqual(t, "refusal before the producer's success", s.tryCommand(newExitCommand(stage, &pb.ExitReport{})).Refusal, pb.Refusal_REFUSAL_CONFLICT)
+
+	s.execute(newExitCommand(s.tasks["stage0"], &pb.ExitReport{}))
+	s.settle()
+	s.execute(newExitCommand(stage, &pb.ExitReport{}))
+	expectEqual(t, "status after it", s.tasks["stage1"].Status, pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestStagesAreRecalledIfTheirProducerRunsAgain(t *testing.T) {
+	s := newShardWithDispatchedStages(t)
+	s.advance(70 * second)
+
+	s.failTask("stage0")
+
+	expectEqual(t, "producer is finished", ledger.IsFinished(s.tasks["stage0"]), false)
+	for _, requestID := range []string{"stage1", "stage2"} {
+		expectEqual(t, "status of "+requestID, s.tasks[requestID].Status, pb.Status_STATUS_PENDING)
+	}
+}
