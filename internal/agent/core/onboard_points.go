@@ -5,6 +5,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// unreservedVersionCount is how many versions a job may store beyond its reservation: its last point and the capture
+// of the next. The version in transit that the reservation covers stays if it was reported.
+const unreservedVersionCount = 2
+
 // onboardPoints tracks the recovery points that an instance takes without the servers. Each replaces the
 // commit that awaits contact, so the ledger learns only of the last, whose outputs include those of the others.
 type onboardPoints struct {
@@ -13,6 +17,8 @@ type onboardPoints struct {
 	// replaced and obsolete are the last two versions that were replaced before any report named them.
 	// The next capture deletes obsolete. replaced stays, in case that capture fails.
 	replaced, obsolete *ledgerpb.Content
+	// usesUnreservedStorage is set once the instance has replaced a version.
+	usesUnreservedStorage bool
 	// saved is the last point of the instance that Effects.SaveExit has got, or nil.
 	saved *ledgerpb.ExitReport
 }
@@ -66,9 +72,10 @@ func (c *Cell) chooseOnboardPoint(j *job) bool {
 	if pending != nil {
 		// A copy that makes progress is not abandoned, or frequent calls would keep every version from leaving the cell.
 		isProgressing := c.isSynchronized && j.retry.failureCount == 0 && !c.IsPlatformEvacuating()
-		if !pending.isCaptured || pending.purpose != PurposePeriodic || isProgressing {
+		if !pending.isCaptured || pending.purpose != PurposePeriodic || isProgressing || !c.hasStorageForOnboardPoints(j) {
 			return true
 		}
+		j.onboard.usesUnreservedStorage = true
 		if !pending.wasReported {
 			j.onboard.obsolete, j.onboard.replaced = j.onboard.replaced, pending.content
 		}
@@ -79,6 +86,21 @@ func (c *Cell) chooseOnboardPoint(j *job) bool {
 		j.commit.level, j.commit.isExtra = levelLocal, isEarly
 	}
 	return true
+}
+
+// hasStorageForOnboardPoints reports whether the storage that nothing has reserved holds the points of candidate, besides those of the jobs that use it already.
+func (c *Cell) hasStorageForOnboardPoints(candidate *job) bool {
+	capacity := c.recordedAgent.GetStorageBytes()
+	if capacity == 0 || candidate.onboard.usesUnreservedStorage {
+		return true
+	}
+	freeBytes := capacity - c.SumReservedBytes()
+	for _, j := range c.jobs.all {
+		if j == candidate || j.onboard.usesUnreservedStorage {
+			freeBytes -= unreservedVersionCount * ledger.GetCheckpointBytes(j.origin.GetSpec())
+		}
+	}
+	return freeBytes >= 0
 }
 
 // isOnboardPointDue reports whether the job is out of contact, and has worked for a checkpoint interval since its last version.

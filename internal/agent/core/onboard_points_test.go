@@ -79,3 +79,21 @@ func TestFrequentLocalPointsDoNotPostponeTheAcknowledgement(t *testing.T) {
 	}
 	t.Errorf("no version left the cell within checkpoint_interval=%d", task.CheckpointInterval)
 }
+
+func TestLaterPointsOutOfContactNeedUnreservedStorage(t *testing.T) {
+	for storageBytes, expectsCapture := range map[int64]bool{80e6 - 1: false, 80e6: true} {
+		h := newHarness(t)
+		_, object := h.startJob(1, hour)
+		object.ReservedBytes = 40e6
+		h.put(object, &pb.Cell{Agent: &pb.Agent{StorageBytes: storageBytes}})
+		h.disconnect()
+		h.waitForCapture()
+		h.capture(core.PurposePeriodic)
+
+		h.elapse(200 * second)
+
+		if hasCapture := h.findOperation(core.OperationCapture) != nil; hasCapture != expectsCapture {
+			t.Errorf("second capture with storageBytes=%d: %t, expected %t", storageBytes, hasCapture, expectsCapture)
+		}
+	}
+}
