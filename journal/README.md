@@ -12,6 +12,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Retries, resizing, and the files of a failure | [tenant-failures](tenant-failures.md) | `planner`, `driver/exec` | Current |
 | Schedules and webhooks run beside the ledger | [schedules-and-webhooks](schedules-and-webhooks.md) | `server/recurrence`, `server/webhook` | Current |
 | Lending unused power, and finishing overruns | [lending](lending.md) | `planner`, `agent/core` | Current |
+| Where the mission's goodput goes | [mission-losses](mission-losses.md) | `planner` | Current |
 | A fluid plan decides which tasks run | [fluid-plan](fluid-plan.md) | `planner/fluid` | Current |
 | Windows that a waiting task can rely on | [honest-windows](honest-windows.md) | `planner` | Current |
 | When a waiting task gets its reservation | [booking](booking.md) | `planner` | Current; the fluid plan replaced late windows |

@@ -34,13 +34,16 @@ Slices of 4,000 jobs from line 30,000 and 60,000 of each log, imported onto 4 ce
 | The same, predicting again before a waiting task is rejected: by the longest run | 0.887 | 0.911 | 0.853 | 0.000 |
 | By the median | 0.888 | 0.920 | 0.871 | 0.000 |
 | By the longest run, with 80% of the time | 0.891 | 0.930 | 0.874 | 0.000 |
-| 80%, no second prediction, and trials (chosen) | 0.893 | 0.929 | 0.874 | 0.128 |
+| 80%, no second prediction, and one trial at a time | 0.893 | 0.929 | 0.874 | 0.128 |
+| The same with [precedence for overruns](lending.md#overruns), and feasible declarations reserved whole | 0.892 | 0.935 | 0.856 | 0.128 |
+| The same with any number of trials (chosen) | 0.898 | 0.919 | 0.891 | 0.807 |
 
 - **Wrong guess: a second prediction.** Most lost work had waited and been rejected, so predicting again at the latest start looked like the fix. It gained nothing, and was dropped.
 - **The cold start is a deadlock.** The last slice is one user whose jobs take a third of the run, and whose every declaration misses its deadline, so nothing ever finished and nothing was ever learned. A fixed prior would accept a task that an
-  honest tenant knows to be infeasible, and an array of those would run to its deadline and fail. One trial at a time, after three rejections, costs that tenant one job. It does not rescue the tasks that
-  arrive before the first trial has finished.
-- **Shortening a declaration that fits** changed nothing on these logs (0.889, 0.923, 0.873 without it). It stays, for windows and estimates, but needs three similar jobs.
+  honest tenant knows to be infeasible, and an array of those would run to its deadline and fail. So trials follow three rejections, and exclude arrays. One trial at a time was the cautious choice, but it
+  lost every task that arrived before the trial had finished: 1,500 jobs of HPC2N in 150 s reached 0.40 with it, and 0.83 with any number.
+- **Wrong choice: shortening a declaration that fits.** It gained at most 0.01 on these logs and 0.02 on the mission. An independent test then showed its cost: after three runs of 1 s, a run of 20 s with a true
+  declaration was planned for 1.1 s, later tasks booked the time behind it, and it failed at its deadline. Such a declaration is now reserved whole.
 - **A prediction above the declaration reserves nothing.** That would let a tenant reserve more than its quota counts.
 
 ## Storage

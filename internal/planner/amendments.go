@@ -93,6 +93,9 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 		task.Rank = p.classifyAmendedTask(old, task)
 	}
 	plannedEnd := max(lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Reservation}), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
+	if ledger.IsBorrowing(task) {
+		plannedEnd = max(plannedEnd, lifecycle.GetReservationEnd(task))
+	}
 	isShortened := task.Spec.Deadline < old.Spec.Deadline
 	var displaced []*ledgerpb.Task
 	switch {

@@ -160,8 +160,9 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 		if p.scratch.profile = profile; !found {
 			continue
 		}
-		lifecycle.ReplaceProfile(now, task, profile)
-		task.Reservation, task.Lease = task.Lease.Segments, nil
+		// The reservation begins now, even if the lease has granted the same power before.
+		lifecycle.EndLease(now, task)
+		task.Reservation = lifecycle.ToSegments(profile)
 		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested(now, task, profile)))
 		_ = p.committer.CommitTasks(now, task)
 		free = cell.Timeline.At(now).Free()

@@ -41,6 +41,7 @@ func TestTaskStartsOnLentPowerAndGetsTheNextReservation(t *testing.T) {
 	expectEqual(t, "reserved power", s.state.Cell("p0-c0").Timeline.At(s.now).Reserved.Power, 1500*watt)
 	s.advance(10*minute + second)
 	s.expectDecision("borrower", umbrav1.Outcome_OUTCOME_ACCEPTED, "WITHIN_BUDGET")
+	expectEqual(t, "reservation begins after the owner's end", s.tasks["borrower"].Reservation[0].Start >= s.tasks["owner"].FinishedAt, true)
 	expectEqual(t, "reserved power", s.state.Cell("p0-c0").Timeline.At(s.now).Reserved.Power, 1000*watt)
 	s.advance(10 * minute)
 	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
@@ -112,6 +113,19 @@ func TestSuspendedBorrowerResumesOnALaterLease(t *testing.T) {
 	s.expectDecision("borrower", umbrav1.Outcome_OUTCOME_DEFERRED, "PREEMPTED")
 	s.advance(minute)
 	s.reportNeed("owner", 600)
+	s.expectBorrowing("borrower", true)
+	s.advance(3 * minute)
+	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestUpdateMayNotEndABorrowerBeforeItsLease(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("borrower", 1000, 2*minute, 60*minute)
+	update := func(timeout int64) pb.Refusal {
+		return s.tryCommand(&pb.Command{Kind: &pb.Command_Update{Update: &pb.AmendCommand{Key: newKey("borrower"), Changes: &pb.Amendment{Deadline: s.now + timeout}}}}).Refusal
+	}
+	expectEqual(t, "refusal of a deadline within the lease", update(minute), pb.Refusal_REFUSAL_WRONG_STATE)
+	expectEqual(t, "refusal of a deadline after the lease", update(3*minute), pb.Refusal_REFUSAL_NONE)
 	s.expectBorrowing("borrower", true)
 	s.advance(3 * minute)
 	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)

@@ -39,29 +39,26 @@ func hasChange(task *pb.Task, kind umbrav1.ChangeKind) bool {
 
 func withoutPrediction(spec *pb.Spec) { spec.DisablePrediction = true }
 
-func TestSimilarJobsShortenTheReservation(t *testing.T) {
+func TestOnlyADeclarationThatMissesItsDeadlineIsShortened(t *testing.T) {
+	const timeout = 3 * trueTime
 	for name, test := range map[string]struct {
-		finishedCount int
-		option        specOption
-		expected      int64
+		option            specOption
+		timeout, expected int64
 	}{
-		"three similar jobs": {3, mayOverrun, trueTime * 11 / 10},
-		"two similar jobs":   {2, mayOverrun, declaredTime},
-		"critical":           {3, asCritical, declaredTime},
-		"no suspension":      {3, withoutSuspension, declaredTime},
-		"no prediction":      {3, withoutPrediction, declaredTime},
-		"another command":    {3, func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, declaredTime},
+		"feasible":        {mayOverrun, 10 * declaredTime, declaredTime},
+		"similar jobs":    {mayOverrun, timeout, trueTime * 11 / 10},
+		"another command": {func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, timeout, trueTime * 11 / 10},
+		"critical":        {asCritical, timeout, timeout - 4_000},
+		"no suspension":   {withoutSuspension, timeout, timeout - 4_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 1, 1)
-			s.finishPrograms("earlier", test.finishedCount)
-			task := s.submit("next", 1000, declaredTime, 10*declaredTime, mayOverrun, test.option)
+			s.finishPrograms("earlier", 3)
+			task := s.submit("next", 1000, declaredTime, test.timeout, mayOverrun, test.option)
 			s.expectReservedTime(task, test.expected-1)
-			s.expectDecision("next", umbrav1.Outcome_OUTCOME_ACCEPTED, "WITHIN_BUDGET")
-			if !task.Spec.DisablePrediction {
-				expectEqual(t, "predicted seconds", (ledger.GetExpectedDuration(task)+500)/1000, trueTime/1000)
-				expectEqual(t, "predicted power", ledger.GetExpectedPower(task), 500*watt)
-			}
+			expectEqual(t, "has similar jobs", task.Prediction.SimilarJobCount == 3, name != "another command")
+			expectEqual(t, "predicted seconds", (ledger.GetExpectedDuration(task)+500)/1000, trueTime/1000)
+			expectEqual(t, "predicted power", ledger.GetExpectedPower(task), 500*watt)
 		})
 	}
 }
@@ -83,23 +80,21 @@ func TestPredictionAdmitsADeclarationThatMissesItsDeadline(t *testing.T) {
 func TestJobThatOutlastsItsPredictionKeepsItsRank(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.finishPrograms("earlier", 3)
-	s.hasManualExits = true
-	task := s.submit("long", 1000, declaredTime, 10*declaredTime, mayOverrun)
-	for startedAt := s.now; s.now-startedAt < declaredTime; task = s.tasks["long"] {
-		if task.Lease != nil || ledger.GetRank(task) != ledger.RankStandard {
-			t.Fatalf("after %d ms, lease = %v and rank = %v, expected a standard reservation", s.now-startedAt, task.Lease, ledger.GetRank(task))
-		}
-		s.advance(lifecycle.ComputeRemainingWork(s.now, task) / task.Spec.Power)
-		s.execute(s.newProgressCommand(task, ledger.ComputeTotalWork(task)))
+	s.submit("long", 1000, declaredTime, 5*trueTime, mayOverrun)
+	s.advanceEndless("long", 4*trueTime)
+	task := s.tasks["long"]
+	if runTime := ledger.EstimateWorkDone(task, s.now) / task.Spec.Power; runTime < 4*trueTime-5*second || ledger.GetRank(task) != ledger.RankStandard {
+		t.Errorf("run time = %d ms with rank %v, expected about %d with a standard reservation", runTime, ledger.GetRank(task), 4*trueTime)
 	}
-	expectEqual(t, "has a lease after its declaration", task.Lease != nil, true)
 }
 
-func TestTenantWithoutAFeasibleDeclarationGetsOneTrialAtATime(t *testing.T) {
+func TestTenantWithoutAFeasibleDeclarationGetsTrials(t *testing.T) {
 	s := newTestShard(t, 1, 1)
+	s.submitMany("element", 5, 100, declaredTime, 2*trueTime, mayOverrun, func(spec *pb.Spec) { spec.Array = &umbrav1.ArrayElement{Size: 5} })
+	expectEqual(t, "power of the array", s.sumPower("element"), 0)
 	s.submitMany("task", 9, 100, declaredTime, 2*trueTime, mayOverrun)
 	for index := range 9 {
-		expectEqual(t, fmt.Sprint("task", index, " has started"), ledger.IsStarted(s.tasks[fmt.Sprint("task", index)]), index == 3)
+		expectEqual(t, fmt.Sprint("task", index, " has started"), ledger.IsStarted(s.tasks[fmt.Sprint("task", index)]), index >= 3)
 	}
 	s.execute(newExitCommand(s.tasks["task3"], &pb.ExitReport{WorkDone: 100 * watt * trueTime}))
 	s.submit("next", 100, declaredTime, 2*trueTime, mayOverrun)

@@ -95,10 +95,8 @@ type Prediction struct {
 	SimilarJobCount uint32                 `protobuf:"varint,5,opt,name=similar_job_count,json=similarJobCount,proto3" json:"similar_job_count,omitempty"`
 	// The run time that is reserved at first, if that is less than the declared one. Read it with ledger.GetInitialDuration.
 	InitialDuration int64 `protobuf:"varint,6,opt,name=initial_duration,json=initialDuration,proto3" json:"initial_duration,omitempty"`
-	// No finished job suggests that the task can meet its deadline. It runs so that its tenant gets a profile.
-	IsTrial       bool `protobuf:"varint,7,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Prediction) Reset() {
@@ -173,20 +171,12 @@ func (x *Prediction) GetInitialDuration() int64 {
 	return 0
 }
 
-func (x *Prediction) GetIsTrial() bool {
-	if x != nil {
-		return x.IsTrial
-	}
-	return false
-}
-
 // UsageProfiles is the value of a setting that holds some of a tenant's profiles, the most recently updated first.
 type UsageProfiles struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Profiles []*UsageProfile        `protobuf:"bytes,1,rep,name=profiles,proto3" json:"profiles,omitempty"`
-	// Only beside the profile of all jobs: how many tasks that could have been trials were rejected since the last job or trial, and the last trial's deadline.
+	// Only beside the profile of all jobs: how many tasks that could have been trials were rejected since the last job ended.
 	RejectionCount int64 `protobuf:"varint,2,opt,name=rejection_count,json=rejectionCount,proto3" json:"rejection_count,omitempty"`
-	TrialDeadline  int64 `protobuf:"varint,3,opt,name=trial_deadline,json=trialDeadline,proto3" json:"trial_deadline,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -231,13 +221,6 @@ func (x *UsageProfiles) GetProfiles() []*UsageProfile {
 func (x *UsageProfiles) GetRejectionCount() int64 {
 	if x != nil {
 		return x.RejectionCount
-	}
-	return 0
-}
-
-func (x *UsageProfiles) GetTrialDeadline() int64 {
-	if x != nil {
-		return x.TrialDeadline
 	}
 	return 0
 }
@@ -330,7 +313,7 @@ const file_ledger_ledgerpb_usage_proto_rawDesc = "" +
 	"\x0eSyntheticUsage\x12\x1a\n" +
 	"\bduration\x18\x01 \x01(\x03R\bduration\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12!\n" +
-	"\foutput_bytes\x18\x03 \x01(\x03R\voutputBytes\"\xf4\x01\n" +
+	"\foutput_bytes\x18\x03 \x01(\x03R\voutputBytes\"\xd9\x01\n" +
 	"\n" +
 	"Prediction\x12\x1a\n" +
 	"\bduration\x18\x01 \x01(\x03R\bduration\x12\x14\n" +
@@ -339,12 +322,10 @@ const file_ledger_ledgerpb_usage_proto_rawDesc = "" +
 	"stateBytes\x12!\n" +
 	"\foutput_bytes\x18\x04 \x01(\x03R\voutputBytes\x12*\n" +
 	"\x11similar_job_count\x18\x05 \x01(\rR\x0fsimilarJobCount\x12)\n" +
-	"\x10initial_duration\x18\x06 \x01(\x03R\x0finitialDuration\x12\x19\n" +
-	"\bis_trial\x18\a \x01(\bR\aisTrial\"\x97\x01\n" +
+	"\x10initial_duration\x18\x06 \x01(\x03R\x0finitialDuration\"p\n" +
 	"\rUsageProfiles\x126\n" +
 	"\bprofiles\x18\x01 \x03(\v2\x1a.umbra.ledger.UsageProfileR\bprofiles\x12'\n" +
-	"\x0frejection_count\x18\x02 \x01(\x03R\x0erejectionCount\x12%\n" +
-	"\x0etrial_deadline\x18\x03 \x01(\x03R\rtrialDeadline\"\xae\x01\n" +
+	"\x0frejection_count\x18\x02 \x01(\x03R\x0erejectionCount\"\xae\x01\n" +
 	"\fUsageProfile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x0fduration_shares\x18\x02 \x03(\x03R\x0edurationShares\x12\x1f\n" +

@@ -96,16 +96,6 @@ func (m *Prediction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsTrial {
-		i--
-		if m.IsTrial {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.InitialDuration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialDuration))
 		i--
@@ -181,9 +171,6 @@ func (m *Prediction) SizeVT() (n int) {
 	}
 	if m.InitialDuration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialDuration))
-	}
-	if m.IsTrial {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -440,26 +427,6 @@ func (m *Prediction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTrial", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTrial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,6 @@ import (
 
 // journal/usage-profiles.md compares these choices with others.
 const (
-	// minSimilarJobs must have finished before a declaration that meets its deadline is shortened.
-	minSimilarJobs = 3
 	// A task is planned for the longest recent run, plus this share.
 	durationMarginPercent = 10
 	// A plan takes at most this share of the time to the deadline, so that the task can still wait or be suspended.
@@ -24,8 +22,8 @@ const (
 
 // PredictUsage gives task, the first record of a request, the prediction that its tenant's profiles allow, and plans its work by that.
 //
-// A declaration that would miss the deadline is shortened if any recent run would meet it. Any other is shortened
-// only on good evidence, and never for a job that a late extension would cost its guarantee or its state.
+// A declaration that would miss the deadline is shortened if any recent run would meet it. Any other is reserved
+// whole: once later tasks have booked the time behind a shortened plan, no extension can be guaranteed.
 func PredictUsage(state *ledger.State, now int64, task *ledgerpb.Task) {
 	prediction, durations := readPrediction(state, task)
 	task.Prediction = prediction
@@ -34,8 +32,8 @@ func PredictUsage(state *ledger.State, now int64, task *ledgerpb.Task) {
 		planTrial(state, now, task)
 		return
 	}
-	switch isFeasible := task.Spec.Duration <= availableTime; {
-	case isFeasible && (needsFullReservation(task.Spec) || prediction.SimilarJobCount < minSimilarJobs):
+	switch {
+	case task.Spec.Duration <= availableTime:
 	case needsFullReservation(task.Spec):
 		setInitialDuration(task, max(durations[0], availableTime-min(lifecycle.RejectionMargin, availableTime/10)))
 	default:
