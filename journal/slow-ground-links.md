@@ -50,8 +50,46 @@ Each record is compressed against its own previous version instead, and only bey
 
 ## Not done
 
-Publications are sent whole. Each agent opens a TLS connection about every 45 s to check its certificate. A new leader knows no round trips, so on a
-slow link cells are `UNREACHABLE` for some seconds after an election, and a gap that spans one gets no allowance before early recovery.
+Each agent opens a TLS connection about every 45 s to check its certificate. See [Control bytes](#control-bytes).
+
+## Margins
+
+At 700 ms only 4% of the power was idle, and unfinished jobs drew no more than on an ideal link. The rest of the loss came from the margins. A change of relays delays
+more than a tenth of the starts and exits, so both 90th percentiles presumably reach their cap of 2 s, which gives a padding of 8 s and a finish margin of 6 s, for jobs of 26 s.
+The table has the goodput for lower caps. Each figure is one run on real processes, at a load average of 60 to 160 on 32 cores.
+
+| Caps of the start and exit delay | Emulated link, seeds 1 and 2 | Packet proxy, seed 1 |
+| --- | --- | --- |
+| 2 s, 2 s (before) | 0.873, 0.867 | 0.865 |
+| Samples above 2 s ignored | 0.884, not run | |
+| 2 s, 500 ms | Not run, 0.888 | |
+| 500 ms, 2 s | Not run, 0.884 | 0.852 |
+| 500 ms, 1 s (chosen) | | 0.889, 0.867 |
+| 500 ms, 500 or 600 ms | 0.898, 0.881 | 0.883 |
+| 250 ms, 300 ms | Not run, 0.881 | |
+
+Below 1 s, more exits are still unacknowledged when the run ends: 25 to 105, against 8 to 19. Runs with equal caps differ by 0.02, so the choice is weakly supported, and 0.88 is met
+in one run of two. No job was fenced. Behind the packet proxy the checker is not told of the gaps, and reports late publications and reservations above a cut. With the emulated link it is told, and reports nothing.
+The evaluator cannot tune this, since its agents report no round trip.
+
+With the start cap alone, 128 kb/s gave 0.906 behind the proxy. Before either cap, 1.5 s with 1% loss and gaps of 20 s gave 0.663 on the emulated link. Neither fenced a job or had a finding.
+
+## Control bytes
+
+IP bytes behind the packet proxy, one run each, with one agent process a cell. The uplink leads from the ground to the platform.
+
+| Traffic | Bytes | For 16 cells | Aim |
+| --- | --- | --- | --- |
+| Uplink of an idle cell | 349 a second | 45 kb/s | 4 kb/s: missed |
+| Uplink of a cell with 60 jobs, at 50 ms (at 0 ms, which has no deltas) | 1,102 (1,523) a second | 141 (195) kb/s | 40 kb/s: missed |
+| Uplink for the reconnection of a full cell, at 0 and 50 ms | 5.0 and 6.8 kB | | 6 kB plus the changes |
+| A publication of 16 cells with equal forecasts of 26 steps | 16.0 kB before, 3.1 kB with `repeats_forecast` | | |
+
+An idle cell's bytes are mostly the headers of two heartbeats a second and their acknowledgements, and the certificate check. 4 kb/s leaves each of 16 sessions 31 bytes a second, which is one heartbeat in
+5 s and no check. That would weaken two promises: a dead cell is noticed in 3 s, and a revocation spreads within a minute. One agent process for a platform shares both, which computes to 2.8 kb/s.
+A relay on board for separate processes would do the same, and is not built. The full cell needs fewer bytes for each checkpoint as well: each costs 750.
+
+Compressing publications with gzip was rejected without a run, because the gRPC port would then accept compressed requests, [which escape the memory limit](bug-compressed-requests.md).
 
 ## A regression in restores
 

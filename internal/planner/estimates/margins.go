@@ -14,9 +14,9 @@ const (
 	// maxDelaySample bounds what a report that an outage has held back adds to an estimate.
 	maxDelaySample  = 2_000
 	maxFinishMargin = 10_000
-	// maxSlowLinkStartDelay replaces it for a start over a slow link. The few starts that a change of relays
-	// delays get an extension, which costs less than padding every profile for them: journal/slow-ground-links.md.
-	maxSlowLinkStartDelay = 500
+	// These replace it over a slow link. A change of relays delays a few starts and exits by more. The former get an
+	// extension, and the latter count by their exit time, which costs less than a margin for all: journal/slow-ground-links.md.
+	maxSlowLinkStartDelay, maxSlowLinkExitDelay = 500, 1_000
 	// These factors turn the 90th percentile of a delay into about its 99th.
 	paddingFactor      = 4
 	finishMarginFactor = 3
@@ -115,7 +115,7 @@ func (m *Margins) ObserveExit(now int64, task *ledgerpb.Task, report *ledgerpb.E
 
 // ObserveExitOverSlowLink is ObserveExit for a cell with a long round trip.
 func (m *Margins) ObserveExitOverSlowLink(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
-	m.sampleDelays(now, task, report, maxSlowLinkStartDelay)
+	m.sampleDelays(min(now, report.ExitedAt+maxSlowLinkExitDelay), task, report, maxSlowLinkStartDelay)
 }
 
 func (m *Margins) sampleDelays(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport, maxStartDelay int64) {
