@@ -22,8 +22,12 @@ const (
 	minWaitDivisor = 16
 	// writeTimePerByte is the part of a write that is encryption and copying, and not waiting.
 	writeTimePerByte = 2 * time.Nanosecond
-	// A stream begins to use the filters once the link leaves filterTimePerByte for their encoding.
+	// A stream uses the filters if the link leaves filterTimePerByte for their encoding. Where the cell's own link is faster
+	// than that, a wait is more often for a busy receiver, which filters would slow down, and must be fastLinkFactor times as long.
 	filterTimePerByte = 6 * time.Nanosecond
+	fastLinkFactor    = 16
+	// The filters shorten the wait that justified them, and stay until it has fallen by filterHysteresis.
+	filterHysteresis = 4
 	// A frame is sent compressed if it has minCompressedBytes and shrinks by one part in minSavingDivisor.
 	minCompressedBytes = 1 << 10
 	minSavingDivisor   = 16
@@ -54,6 +58,8 @@ type compressor struct {
 	period    compressionPeriod
 	// usesFilters is always set if minimizesBytes is.
 	usesFilters, minimizesBytes bool
+	// minFilterTimePerByte is the time on the link at which the filters begin.
+	minFilterTimePerByte time.Duration
 	// filter is the result of the last trial.
 	filter filter
 }
@@ -67,8 +73,11 @@ type compressionPeriod struct {
 
 // newCompressor returns the compressor of a stream that may send at most maxBytesPerSecond.
 func newCompressor(now time.Time, maxBytesPerSecond float64, minimizesBytes bool) *compressor {
-	usesFilters := minimizesBytes || maxBytesPerSecond*filterTimePerByte.Seconds() < 1
-	return &compressor{encoding: frameS2Data, encodedAt: now, usesFilters: usesFilters, minimizesBytes: minimizesBytes}
+	c := &compressor{encoding: frameS2Data, encodedAt: now, usesFilters: true, minimizesBytes: minimizesBytes, minFilterTimePerByte: filterTimePerByte}
+	if maxBytesPerSecond*filterTimePerByte.Seconds() >= 1 {
+		c.usesFilters, c.minFilterTimePerByte = minimizesBytes, fastLinkFactor*filterTimePerByte
+	}
+	return c
 }
 
 // recordRequest records that the stream has sent its last frame, and has the next request at now.
@@ -76,7 +85,7 @@ func (c *compressor) recordRequest(now time.Time) {
 	c.period.sendTime += now.Sub(c.encodedAt)
 	if c.period.frameCount == framesPerDecision {
 		c.encoding = c.period.chooseEncoding(c.encoding)
-		c.usesFilters = c.minimizesBytes || c.period.affordsFilters(c.usesFilters)
+		c.usesFilters = c.minimizesBytes || c.period.affordsFilters(c.minFilterTimePerByte, c.usesFilters)
 		c.period = compressionPeriod{}
 	}
 }
@@ -97,9 +106,12 @@ func (p compressionPeriod) chooseEncoding(present frameType) frameType {
 }
 
 // affordsFilters reports whether the link was the limit with the filters, or would have been.
-func (p compressionPeriod) affordsFilters(usedFilters bool) bool {
+func (p compressionPeriod) affordsFilters(minTimePerByte time.Duration, usedFilters bool) bool {
+	if usedFilters {
+		minTimePerByte /= filterHysteresis
+	}
 	waitTime := p.sendTime - time.Duration(p.sentBytes)*writeTimePerByte
-	return waitTime >= p.encodeTime/minWaitDivisor && (usedFilters || waitTime+p.encodeTime > time.Duration(p.rawBytes)*filterTimePerByte)
+	return waitTime >= p.encodeTime/minWaitDivisor && waitTime+p.encodeTime > time.Duration(p.rawBytes)*minTimePerByte
 }
 
 // recordFrame records that rawBytes were encoded as sentBytes between startedAt and now.

@@ -74,6 +74,30 @@ func TestCompressorKeepsLinkBusyAndChoosesStrongestAffordableEncoding(t *testing
 	}
 }
 
+func TestFiltersFollowTheLinkAndItsPrice(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownRate, streamRate      float64
+		minimizesBytes, expected bool
+	}{
+		"a slow backplane":               {125e6, 30e6, false, true},
+		"a fast one":                     {1250e6, 150e6, false, false},
+		"a fast one and a busy receiver": {1250e6, 25e6, false, false},
+		"a slow crosslink behind it":     {1250e6, 2e6, false, true},
+		"a fast one that has a price":    {1250e6, 150e6, true, true},
+	} {
+		now := time.Unix(0, 0)
+		c := newCompressor(now, test.ownRate, test.minimizesBytes)
+		for range 3 * framesPerDecision {
+			c.recordRequest(now)
+			c.recordFrame(now, now, maxFrameBytes, maxFrameBytes)
+			now = now.Add(time.Duration(1e9 * maxFrameBytes / test.streamRate))
+		}
+		if c.usesFilters != test.expected {
+			t.Errorf("%s: usesFilters = %t, expected %t", name, c.usesFilters, test.expected)
+		}
+	}
+}
+
 func FuzzDecodePayload(f *testing.F) {
 	text := generateLog(5000)
 	for _, kind := range []frameType{frameS2Data, frameZstdData} {
