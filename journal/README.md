@@ -125,7 +125,9 @@ that the code had when they were written. Packages are below `internal/`, except
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger`, `planner/replication` | Current |
 | Keeping the source's link full | [evacuation](evacuation.md) | `planner/migration` | Partly superseded by [state-first](state-first.md) |
 | One copy, one queue and short pauses | [state-first](state-first.md) | `planner/migration` | Current |
-| Compression, chunking and erasure codes | [fewer-bytes](fewer-bytes.md) | `checkpoint` | Current |
+| Compression, chunking and erasure codes | [fewer-bytes](fewer-bytes.md) | `checkpoint` | Partly superseded by [deltas](deltas.md) |
+| Deltas, realigned chunks and byte planes, beside rsync, restic and borg | [deltas](deltas.md) | `checkpoint` | Current |
+| Planning saves from measurements, pacing and parity | [measured-saves](measured-saves.md) | `planner/replication`, `agent/core` | Current |
 | What checkpoint age the fleet can afford | [checkpoint-age](checkpoint-age.md) | `planner` | Superseded by [recovery-points](recovery-points.md), except for jobs that take no points |
 | Levels of recovery points, and the price of bandwidth | [recovery-points](recovery-points.md) | `planner/replication` | Current |
 
