@@ -4,7 +4,17 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from api import Json
-from history import FINAL_STATES, History, Key, Violations, get_key, get_number, list_dependencies, parse_time
+from history import (
+    FINAL_STATES,
+    History,
+    Key,
+    Violations,
+    get_key,
+    get_number,
+    is_finished,
+    list_dependencies,
+    parse_time,
+)
 
 
 def find_decision_faults(task: Json) -> Iterator[str]:
@@ -84,11 +94,27 @@ def check_dependencies(history: History) -> Violations:
         for task in commit.get("tasks", []):
             spec, reason = task["spec"], task["decision"]["reason"]
             dependencies = {name: states.get((task["tenant"], name)) for name in list_dependencies(spec)}
-            if "epoch" in task and set(dependencies.values()) - {"TASK_STATE_SUCCEEDED"}:
+            # A stage that is dispatched behind its dependencies has an epoch, and commits nothing.
+            is_held = task.get("dispatch", {}).get("awaitsDependencies") and "checkpoint" not in task
+            is_running = "epoch" in task and task["state"] != "TASK_STATE_PENDING" and not is_finished(task)
+            has_result = task["state"] == "TASK_STATE_SUCCEEDED" or "checkpoint" in task
+            if (has_result or (is_running and not is_held)) and set(dependencies.values()) - {"TASK_STATE_SUCCEEDED"}:
                 yield f"{get_key(task)} started with the dependencies {dependencies}"
             has_failed = dependencies.get(reason.get("dependency")) in FINAL_STATES - {"TASK_STATE_SUCCEEDED"}
             if reason["code"] == "REASON_CODE_DEPENDENCY_FAILED" and not has_failed:
                 yield f"{get_key(task)} was rejected for {reason.get('dependency')}: {dependencies}"
+
+
+def check_stage_starts(history: History) -> Violations:
+    """By the cells' own events, a job starts only after each of its dependencies has exited with 0."""
+    exits: dict[Key, float] = {}
+    for event in (event for event in history.list_job_events("EXITED") if not get_number(event, "exitCode")):
+        exits.setdefault(get_key(event), event["time"])
+    for event in history.list_job_events("STARTED"):
+        spec = history.final_tasks.get(get_key(event), {}).get("spec", {})
+        # The exit of a job is not recorded while the simulator is down.
+        for name in (name for name in list_dependencies(spec) if exits.get((event["tenant"], name), 0) > event["time"]):
+            yield f"{get_key(event)} started at {event['time']:.3f}, before {name} had exited"
 
 
 def check_validation(history: History) -> Violations:

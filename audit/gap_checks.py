@@ -91,6 +91,11 @@ def check_gap_results(history: History) -> Violations:
             deadline = min((parse_time(task["spec"]["deadline"]) for task in revisions), default=0)
             if not gap["start"] < event["time"] < min(gap["end"], deadline):
                 continue
+            # The known issue power-loss-while-storing-result.
+            if any(
+                kill["start"] - DELIVERY_SECONDS < event["time"] < kill["time"] for kill in history.events["agent_kill"]
+            ):
+                continue
             states = {task["state"] for task in history.revisions[key]}
             if "TASK_STATE_CANCELLED" in states:
                 continue

@@ -182,7 +182,9 @@ class GapInjector(LinkInjector):
     def inject_gap_with_agent_restarts(self) -> None:
         with self.play_gap(keeps_jobs=True) as gap:
             for _ in range(2):
+                start = time.time()
                 self.restart_processes(self.list_agents(gap), 0)
+                self.client.recorder.record_event("agent_kill", start=start)
                 time.sleep(5)
 
     def inject_gap_with_agent_rollback(self) -> None:

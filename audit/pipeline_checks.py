@@ -11,7 +11,8 @@ from job_checks import MINORITY_FAULT_NAMES
 AWAITING_SECONDS = 3
 # An overrunning job without power is ended this long before its deadline.
 OVERRUN_MARGIN_SECONDS = 3
-BEGUN_WORK_SHARE = 0.15
+# The planner's 15% is of the predicted work, which differs from the declared work that this check sums.
+BEGUN_WORK_SHARE = 0.2
 REJECTION_CODE = "REASON_CODE_PIPELINE_DOES_NOT_FIT"
 
 

@@ -343,6 +343,7 @@ GAP_MUTATIONS: list[tuple[str, str, Any]] = [
     ("gap_restarts", "finished.commit.tasks.0.decision", RESTART),
     ("gap_results", "finished.commit.tasks.0.state", "TASK_STATE_REJECTED"),
     ("gap_results", "jobs.events.0.timeUnixNanos", format_nanos(31)),
+    ("stage_starts", "final.task.spec.dependsOn", [KEY[1]]),
     ("local_points", "results.outputs.0", "other"),
 ]
 
@@ -438,6 +439,14 @@ class ChecksTest(unittest.TestCase):
                     self.assertFalse(find_violations(name, events))
                     set_value(events, path, value)
                     self.assertTrue(find_violations(name, events))
+
+    def test_stage_that_awaits_its_dependencies_commits_nothing(self) -> None:
+        events = build_events()
+        stage = events["running"]["commit"]["tasks"][0]
+        stage["spec"]["dependsOn"], stage["dispatch"] = ["other"], {"awaitsDependencies": True}
+        self.assertFalse(find_violations("dependencies", events))
+        stage["checkpoint"] = {"epoch": "1", "sequence": "1"}
+        self.assertTrue(find_violations("dependencies", events))
 
     def test_gap_excuses_only_the_limits_of_its_platforms(self) -> None:
         events = build_events() | {"gap": build_gap_events()["gap"]}

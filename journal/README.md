@@ -160,6 +160,7 @@ These describe the commits that they name.
 | The design review before 0.2.0 | [design-review-0.2.0](design-review-0.2.0.md) |
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
+| The audit of gaps, leases, devices and pipelines | [audit-out-of-contact](audit-out-of-contact.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 | Why fault runs failed on a busy host | [starved-program-runs](starved-program-runs.md) |
