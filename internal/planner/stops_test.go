@@ -273,3 +273,14 @@ func TestJobThatEndsOnASilentPlatformKeepsItsResultAfterACut(t *testing.T) {
 
 	d.report(d.newSuccessReport(id, 2), pb.Refusal_REFUSAL_NONE)
 }
+
+func TestSuspendedProgramThatEndsOnASilentPlatformKeepsItsResult(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(hour, false)
+	cutAllPower(d, id)
+	d.advance(hour - minute)
+	d.silencePlatform("p0")
+	d.advance(2 * minute)
+
+	d.expectCollecting(id)
+}
