@@ -33,6 +33,7 @@ The queue alone rejects late: 17% of the offered work, all at its latest start. 
 
 - Each queue measures the work that began while one of its pipelines waited. Once a pipeline has missed its start, a new one is rejected if the backlog ahead exceeds 70% of what that rate starts in time.
 - The admitted work that is due by the deadline must fit in 90% of the supply. A tenant within its weighted share of that is exempt.
+  My first estimate counted only the cells that were schedulable. An independent tester showed that a gap of 14 s then rejected a pipeline with a deadline of 6 hours. Every cell counts now, with at least half of its rating.
 
 Both constants trade. A rejection is a loss if the overload then ends, as it does in the last hours of `generate mission` (here 24 cells for 16 hours, with pipelines as its only difficulty):
 

@@ -13,18 +13,18 @@ import (
 // supplySampleCount bounds the cells whose limits one estimate of the fleet's supply integrates.
 const supplySampleCount = 64
 
-// EstimateSupply returns the watt-milliseconds that the limits of the schedulable cells allow within duration from now.
+// EstimateSupply returns the watt-milliseconds that the limits of the cells allow within duration from now. It rejects
+// pipelines, so it must not extend a passing state to a distant deadline: a cell counts while it is out of contact
+// or of service, and with at least half of its rating. A pipeline that the estimate admits wrongly only waits for its latest start.
 func (p *Planner) EstimateSupply(now, duration int64) int64 {
 	cells := p.fleet.all.members
 	count := min(len(cells), supplySampleCount)
 	p.committer.AddCost(int64(count))
 	var work int64
 	for index := range count {
-		if cell := cells[index*len(cells)/count]; cell.isSchedulable && !cell.isCordoned {
-			horizons := [...]horizon{{time: now + duration}}
-			cell.integrateLimits(now, horizons[:])
-			work += horizons[0].power
-		}
+		cell, horizons := cells[index*len(cells)/count], [...]horizon{{time: now + duration}}
+		cell.integrateLimits(now, horizons[:])
+		work += max(horizons[0].power, min(cell.rating.Power/1000, maxSummedWatts)/2*duration)
 	}
 	return work / int64(max(1, count)) * int64(len(cells))
 }

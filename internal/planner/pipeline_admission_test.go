@@ -176,3 +176,28 @@ func TestPipelinesThatWaitForOtherCellsHaveOtherQueues(t *testing.T) {
 	}
 	expectEqual(t, "number of queues", len(keys), 4)
 }
+
+func TestPassingOutageRejectsNoPipelineWithADistantDeadline(t *testing.T) {
+	for name, setOutage := range map[string]func(s *testShard, isActive bool){
+		"silence": func(s *testShard, isActive bool) { s.silentCells = map[string]bool{"p0-c0": isActive} },
+		"drain": func(s *testShard, isActive bool) {
+			s.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "p0-c0", Draining: isActive}}})
+		},
+		"cut": func(s *testShard, isActive bool) { s.publish("p0-c0", map[bool]int64{true: 0, false: 2_000}[isActive]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			setOutage(s, true)
+			s.advance(8 * second)
+			var pipelines [][]string
+			for _, prefix := range []string{"first", "second"} {
+				pipelines = append(pipelines, s.submitChain(prefix, 3, 100, 2*second, 6*hour))
+				s.advance(3 * second)
+				s.expectStatus(prefix+"0", pb.Status_STATUS_PENDING)
+			}
+			setOutage(s, false)
+			s.advance(minute)
+			s.expectWholePipelines(pipelines, 2)
+		})
+	}
+}
