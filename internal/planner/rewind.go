@@ -40,6 +40,11 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	task.WorkTime = now
 	task.Reservation, task.Lease, task.Eviction = nil, nil, nil
 	task.Move = nil
+	if ledger.IsStopping(old) {
+		// Its cell has yet to answer, and another task may have its footprint.
+		task.Eviction = ledger.CopyMessage(old.Eviction)
+		task.Eviction.SignalAt, task.Eviction.ReleaseAt = 0, now
+	}
 	if restart := old.Restart; restart != nil {
 		task.Restart = &ledgerpb.Restart{Count: restart.Count, SuspectedCount: restart.SuspectedCount, NotBefore: min(restart.NotBefore, now)}
 	}

@@ -28,3 +28,17 @@ func TestWaitForResetCellEndsAfterRewind(t *testing.T) {
 
 	d.expectResumedFrom(id, partnerWork)
 }
+
+func TestStopOutlastsRewind(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	d.advance(hour)
+	id := d.submitStoppableProgram(hour, true)
+	d.publishSafetyShare("p0-c0")
+
+	d.now -= hour
+	d.planner.RewindTime(d.now)
+
+	if errs, task := d.planner.TakeErrors(), d.state.Task(id); len(errs) > 0 || !task.Eviction.GetTakesFootprint() || task.Eviction.ReleaseAt > d.now {
+		t.Errorf("errors = %v, task = %v, expected it to be still stopping, from the new time", errs, task)
+	}
+}
