@@ -26,7 +26,7 @@ func (t *taskChecker) checkSlowdowns() {
 }
 
 // isSilentlySlowed reports whether revision keeps the instance and the decision of previous, although it
-// has less power at once, and lacks more than GracePeriod of work by the end of the earlier reservation.
+// has less power at once, and lacks more than GracePeriod of work by the time that either reservation ends.
 func isSilentlySlowed(previous, revision *Revision) bool {
 	if !previous.IsStarted() || !revision.IsStarted() || revision.Epoch != previous.Epoch || revision.Decision.Version != previous.Decision.Version {
 		return false
@@ -37,6 +37,10 @@ func isSilentlySlowed(previous, revision *Revision) bool {
 		return false
 	}
 	rest := Interval{at, previous.GetProfile()[len(previous.GetProfile())-1].End}
+	// A new profile may omit the padding of the earlier one.
+	if count := len(revision.Reservation); count > 0 && revision.Reservation[count-1].End > at {
+		rest.End = min(rest.End, revision.Reservation[count-1].End)
+	}
 	return sumWork(previous.GetProfile(), rest)-sumWork(revision.GetProfile(), rest) > float64(power)*GracePeriod.Seconds()
 }
 

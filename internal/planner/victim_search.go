@@ -127,7 +127,11 @@ func (h *planHost) ComputeFinishMargin(task *ledgerpb.Task) int64 {
 }
 
 func (h *planHost) ComputeCutPadding(task *ledgerpb.Task) int64 {
-	return max(minCutPadding, h.planner.limitPadding(task, min(task.Spec.Duration/cutPaddingDivisor, maxPadding)))
+	return max(minCutPadding, h.planner.limitPadding(task, getLongestCutPadding(task.Spec)))
+}
+
+func getLongestCutPadding(spec *ledgerpb.Spec) int64 {
+	return min(spec.Duration/cutPaddingDivisor, maxPadding)
 }
 
 func (h *planHost) ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank {

@@ -12,7 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -59,6 +62,9 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := addForecasts(ctx, r.operator, cells); err != nil {
+		return nil, err
+	}
 	safety := history.Load{Power: int64(math.Round(1000 * cells[0].SafetyPowerWatts)), Heat: int64(math.Round(1000 * cells[0].SafetyHeatWatts))}
 	header := history.Header{StartTime: c.StartTime, Shards: make([][]string, len(present.Sequences)), Safety: safety, IsShared: r.ConfigPath != ""}
 	header.IsLocal = recording.IsLocalCluster(r.cluster.Config)
@@ -82,6 +88,20 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 		c.RecordObservations(ctx, simulator)
 	})
 	return c, nil
+}
+
+// addForecasts replaces each of cells, which a list has returned without its timeline.
+func addForecasts(ctx context.Context, operator *client.Client, cells []*umbrav1.Cell) error {
+	var reads errgroup.Group
+	reads.SetLimit(8)
+	for index, listed := range cells {
+		reads.Go(func() error {
+			response, err := operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: listed.Name})
+			cells[index] = response.GetCell()
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 func (c *check) watchLedger(ctx context.Context, cursor string) {
