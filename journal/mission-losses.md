@@ -14,7 +14,7 @@ these figures understate the share of what is possible.
 | State, scenes and results | 0.873 | 0.839 |
 | Links: the whole mission | 0.751 | 0.713 |
 
-Those runs still shortened feasible declarations, which [was withdrawn](usage-profiles.md) and had gained up to 0.02. With times divided by 200, 6 cells reached 0.51 on real processes on a host with a load of 80, and 0.60 in the evaluator. Every promise held.
+Those runs still shortened feasible declarations, which [was withdrawn](usage-profiles.md). At c154d4cd, without that and with everyone's later changes, the whole mission reaches 0.754 and 0.727. With times divided by 200, 6 cells reached 0.51 on real processes on a host with a load of 80, and 0.60 in the evaluator. Every promise held.
 
 ## The losses
 

@@ -41,7 +41,7 @@ Slices of 4,000 jobs from line 30,000 and 60,000 of each log, imported onto 4 ce
 - **Wrong guess: a second prediction.** Most lost work had waited and been rejected, so predicting again at the latest start looked like the fix. It gained nothing, and was dropped.
 - **The cold start is a deadlock.** The last slice is one user whose jobs take a third of the run, and whose every declaration misses its deadline, so nothing ever finished and nothing was ever learned. A fixed prior would accept a task that an
   honest tenant knows to be infeasible, and an array of those would run to its deadline and fail. So trials follow three rejections, and exclude arrays. One trial at a time was the cautious choice, but it
-  lost every task that arrived before the trial had finished: 1,500 jobs of HPC2N in 150 s reached 0.40 with it, and 0.83 with any number.
+  lost every task that arrived before the trial had finished: 1,500 jobs of HPC2N in 150 s reached 0.40 with it, and 0.83 with any number. On real processes at c154d4cd, with a host load of 90, it reached 0.807 (the evaluator: 0.840), and every promise held.
 - **Wrong choice: shortening a declaration that fits.** It gained at most 0.01 on these logs and 0.02 on the mission. An independent test then showed its cost: after three runs of 1 s, a run of 20 s with a true
   declaration was planned for 1.1 s, later tasks booked the time behind it, and it failed at its deadline. Such a declaration is now reserved whole.
 - **A prediction above the declaration reserves nothing.** That would let a tenant reserve more than its quota counts.
