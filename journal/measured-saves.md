@@ -25,7 +25,7 @@ On real processes, a program that declared 5 GB and wrote 36 MB was granted a ch
 ## Disks and pauses
 
 Measured deltas opened a new fault. A state of 20 GB with a tiny delta would be acknowledged every 10 minutes, and each holder reads all of it each time: 6 GB/s on a cell with 180 such copies.
-Acknowledgements are now bounded by an equal share of an assumed 1 GB/s, and the job takes points in between. The figures above precede that bound. The rate is not measured.
+Acknowledgements are now bounded by an equal share of an assumed 1 GB/s, and the job takes points in between. The figures above precede that bound; with it, seed 302 gives 13.9 and 74. The rate is not measured.
 The interval of local points follows the measured pause, which includes the read of a changed large file.
 
 ## Keeping the link full
