@@ -14,4 +14,9 @@ and no task could ask for a GPU. The options below were compared by reasoning; o
 
 A wrong guess: the configuration of an image was first recognized by its `rootfs.type`, which an image can lack. Its `os` and `architecture` now identify it.
 
+A review found that a suspended job's device was measured only until it was first idle, that another job got its power while it drained, and that ending such a job counted
+against the cell. It is now measured throughout, and its power is withheld for 4 s.
+
+No GPU was available. `bench/accelerator` has run only with a mock meter and a shell script in place of PyTorch, so its Python job is untested, and so is CUDA inside the sandbox.
+
 The 2 s are derived from the 5 s of a cut, and not from a real device. The fluid plan counts only power, so a waitlisted task's estimate ignores devices.
