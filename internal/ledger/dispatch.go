@@ -17,8 +17,10 @@ func GetDispatch(task *ledgerpb.Task) *ledgerpb.Dispatch {
 	return nil
 }
 
-// AwaitsStart reports whether task, which may be nil, is dispatched for a time after now.
-func AwaitsStart(task *ledgerpb.Task, now int64) bool { return GetDispatch(task).GetStart() > now }
+// AwaitsStart reports whether task, which may be nil, is dispatched for a time after now. Backfill may have run its job to the end before that.
+func AwaitsStart(task *ledgerpb.Task, now int64) bool {
+	return GetDispatch(task).GetStart() > now && !HasJobExited(task)
+}
 
 // MayBackfill reports whether the instance of task, which may be nil, may use power that its cell has to spare while out of contact.
 // It needs a reservation or a borrowed lease, even one that has ended, because that holds the tenant's quota.

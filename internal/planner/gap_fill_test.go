@@ -116,3 +116,17 @@ func TestNewPlanDispatchesRunningJobsAtOnce(t *testing.T) {
 
 	expectEqual(t, "has a partner", ledger.GetPartner(s.tasks["job"]) != "", true)
 }
+
+func TestDrainKeepsAJobThatBackfillHasEndedBeforeItsStart(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submitMany("job", 4, 800, 30*second, hour, asBatch)
+	s.advance(19 * second)
+	task := s.tasks["job3"]
+	expectEqual(t, "awaits its start", ledger.AwaitsStart(task, s.now), true)
+	s.execute(newAnswerCommand(task, true))
+
+	s.drain("p0-c0")
+	s.advance(second)
+
+	expectEqual(t, "epoch", s.tasks["job3"].Epoch, task.Epoch)
+}
