@@ -30,7 +30,7 @@ func TestWaitForResetCellEndsAfterRewind(t *testing.T) {
 }
 
 func TestStopOutlastsRewind(t *testing.T) {
-	d := newDataPlane(t, 2, 2)
+	d := newConfirmingDataPlane(t)
 	d.advance(hour)
 	id := d.submitStoppableProgram(hour, true)
 	d.publishSafetyShare("p0-c0")
