@@ -17,6 +17,8 @@ before later changes to [dispatch](dispatch.md)). Nor was one at 25% with 15% of
 | An estimated plan (chosen) | 0.848; 145 | 0.794; 31 | 0.722; 17 |
 | Aim | 0.79 | 0.73 | 0.65 |
 
+A later build gave 0.881 at 50% with another seed, and fenced 159 jobs.
+
 Two options were not built. A shorter timeout for such a platform would save the tasks that are placed in the first 3 s of a gap, but 41% of the power was idle for lack of dispatch.
 A rule in dispatch for unplanned platforms would have needed a twin in liveness, and another in the estimates.
 
