@@ -72,3 +72,6 @@ stages arrived, which depended on the order in which a replica loads its tasks.
 
 Seeds 101 to 103 give 0.922, 0.924 and 0.924 in virtual time, with 0.3% to 0.4% wasted. Every accepted task finished and every reserved window was kept. Small tenants got 99% of their standard work, and the worst-served tenant 45% to 56% of all of its work.
 On seed 1, pipelines of 2 to 5, 6 to 8 and more stages finished 81%, 82% and 85% of their work. `wave` with seed 101 reaches 0.956.
+
+Seed 202 on 16 cells for 12 minutes gave 0.828 both in virtual time and on real processes, where every promise held, in one run at a load average of 50 to 180 on 32 cores. So short a run falls below the
+others because no pipeline arrives whose deadline would follow its end, and the fleet runs empty, which the bound does not allow for. No longer run on real processes has been made.
