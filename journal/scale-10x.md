@@ -34,6 +34,8 @@ The profiles of the second column showed two faults. Their fixes were measured o
 `umbra bench --long-jobs --eclipse --platforms 400 --rate 4000 --duration 20s` has ramps of 4 s on a twentieth of the fleet at a time. Its p99 was 102, 254 and 316 ms, and its slowest
 publication 1.1 to 1.4 s. It reported 3 or 4 violations in each run, without their text being kept. On 640 cells it reported two kinds, which were both faults of the check: the benchmark
 recorded each cell's first limits without their forecast, and `silent_slowdown` took a speed-up that omits the new padding for lost work. The planner no longer commits a speed-up whose only gain is that padding.
+Three more runs on 6,400 cells then had no violation among 36,000 checked tasks each, and publications of at most 1.3 to 1.6 s. Their p99 was 151, 536 and 568 ms, and we do not know why two were worse.
+They had 1, 3 and 0 findings of `anomaly/stuck_task`, which we have not examined.
 
 ## Short jobs
 
@@ -43,6 +45,8 @@ recorded each cell's first limits without their forecast, and `silent_slowdown` 
 | --- | --- | --- |
 | Decision p99, ms | 88, 22, 27 | 47, 25, 28 |
 | Goodput | 0.949, 0.945, 0.966 | 0.932, 0.938, 0.949 |
+
+In a later series, the first 22 s of `wave` with two crashes of the leader had longest gaps in the answers of 21, 20 and 20 ms, against 42, 16 and 21 ms.
 
 ## Two designs of the cut
 
