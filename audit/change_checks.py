@@ -31,7 +31,8 @@ def check_changes(history: History) -> Violations:
                 yield f"{key}: revision {new['revision']} repeats a change"
             if get_number(new["decision"], "version") != get_number(old["decision"], "version") + 1:
                 yield f"{key}: the change of revision {new['revision']} is not the next decision"
-            if not is_requeued and (is_finished(new) or ("startedAt" in old and new["epoch"] != old["epoch"])):
+            has_instance = old["state"] != "TASK_STATE_PENDING"
+            if not is_requeued and (is_finished(new) or (has_instance and new["epoch"] != old["epoch"])):
                 yield f"{key}: the update of revision {new['revision']} ended the task or its instance"
         for call in history.list_calls(key, "UpdateTask") + history.list_calls(key, "RequeueTask"):
             if call["code"] == "ok" and not any(has_changes(task, call) for task in revisions):

@@ -15,7 +15,7 @@ real inputs, connections or programs.
 
 ## What it found
 
-About 50 faults ran in nine runs of 3 to 10 minutes, on a host with a load average of 50 to 150. Small scripts found the rest.
+55 faults ran in ten runs of 3 to 10 minutes, on a host with a load average of 50 to 150. Small scripts found the rest.
 
 | Finding | Found by |
 | --- | --- |
@@ -23,13 +23,21 @@ About 50 faults ran in nine runs of 3 to 10 minutes, on a host with a load avera
 | Quota preemption took a victim out of contact, which kept running. Jobs that had exited in time were then rejected | `gap_results`: 18 results in 9 gaps |
 | A progress report from early in a gap arrived before the exit, and the task was rejected at contact | `gap_results` |
 | A suspended program exited in a gap, at the end of a sleep, and was rejected. The planner assumed that a job without power cannot exit | `gap_results` |
+| The report that a program had begun to overrun arrived after its deadline, and failed a task whose job had exited in time | `gap_results` |
 | A shorter deadline rejected a job on a lease | `changes` |
 | A pipeline with hours of slack was rejected while every cell was in a short gap | `pipeline_rejections`, through a missing suggestion |
 | One decision had two messages | `decisions` |
 | A handoff restarted a program that could not save and had no slack | A script |
 | A prediction made a job within its declaration miss its deadline | A script |
 
-No run showed a lost checkpoint, a wrong output or a metered excess.
+These are fixed. No run showed a lost checkpoint, a wrong output or a metered excess.
+
+## Open
+
+Each was seen once, and has no reproduction.
+
+- `quotas`: a lease of 48 W went on for over a second after reservations had taken its tenant's quota (938 W of 900 W). Some of those were later windows, so the draw was within the quota.
+- `decision_contents`: a synthetic job whose stop went unanswered in a gap was rejected with `INSUFFICIENT_HEAT`, without quantities.
 
 ## Wrong guesses
 
