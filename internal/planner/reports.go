@@ -42,6 +42,9 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		if task.WorkTime < lifecycle.GetReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*lifecycle.ProfilePadding {
 			return commit.EmptyResult
 		}
+		if now >= task.Spec.Deadline && extendWork(task.WorkTime, task) {
+			return commit.EmptyResult // A gap has delayed the report, and the job may have exited in time since.
+		}
 		task.Failure = ledger.DescribeTimeout(task.Spec)
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
