@@ -119,16 +119,18 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch || isLate && p.mayRecallStage(now, old)) {
 			recallStage(now, old, task)
 		}
-		hasSucceeded := task.Status == ledgerpb.Status_STATUS_SUCCEEDED && task.Epoch == old.Epoch
 		for _, id := range p.stages[task.Id] {
 			oldStage := p.state.Task(id)
+			isListed := slices.ContainsFunc(ledger.GetProducers(oldStage), func(producer *ledgerpb.Producer) bool {
+				return producer.TaskId == task.Id && producer.Epoch == task.Epoch
+			})
 			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && p.mayRecallStage(now, oldStage)
-			if ledger.IsStarted(task) && task.Epoch == old.Epoch && !isOvertaken {
+			if ledger.IsStarted(task) && isListed && !isOvertaken {
 				continue
 			}
 			switch stage := includeTask(transaction, oldStage); {
 			case ledger.GetDispatch(stage) == nil:
-			case hasSucceeded:
+			case isListed && task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
 				dispatch := gaps.EditDispatch(stage)
 				dispatch.Producers = slices.DeleteFunc(slices.Clone(dispatch.Producers), func(producer *ledgerpb.Producer) bool { return producer.TaskId == task.Id })
 			default:

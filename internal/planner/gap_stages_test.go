@@ -3,8 +3,11 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // newShardWithDispatchedStages returns a chain of three tasks of 30 s, whose last two follow the first in the gap.
@@ -42,4 +45,17 @@ func TestStagesAreRecalledIfTheirProducerRunsAgain(t *testing.T) {
 	for _, requestID := range []string{"stage1", "stage2"} {
 		expectEqual(t, "status of "+requestID, s.tasks[requestID].Status, pb.Status_STATUS_PENDING)
 	}
+}
+
+func TestProducerCommitsAlthoughItsStageNamesAnotherEpoch(t *testing.T) {
+	s := newShardWithDispatchedStages(t)
+	stage := lifecycle.CopyTask(s.tasks["stage1"])
+	gaps.EditDispatch(stage).Producers = []*pb.Producer{{TaskId: s.tasks["stage0"].Id, Epoch: s.tasks["stage0"].Epoch + 2}}
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, stage))
+	s.advance(70 * second)
+
+	s.execute(newExitCommand(s.tasks["stage0"], &pb.ExitReport{}))
+
+	s.expectStatus("stage0", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "whether the stage has lost its epoch", s.tasks["stage1"].Epoch > stage.Epoch, true)
 }

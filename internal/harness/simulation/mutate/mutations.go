@@ -50,7 +50,8 @@ func listMutations() []mutation {
 			{"agent/core/handoff.go", "offered: j.record}", "offered: j.record, isSaved: true}"}, {"agent/core/handoff.go", "\tc.saveClaim(j)\n", "\tj.wakeBy(c.now + 1)\n"},
 		}},
 		{name: "stage-producer-epoch", edits: []edit{
-			{"planner/gap_stages.go", "if ledger.IsStarted(task) && task.Epoch == old.Epoch && !isOvertaken {", "if !ledger.IsFinished(task) && !isOvertaken {"},
+			{"planner/gap_stages.go", "producer.TaskId == task.Id && producer.Epoch == task.Epoch", "producer.TaskId == task.Id"},
+			{"planner/gap_stages.go", "if ledger.IsStarted(task) && isListed && !isOvertaken {", "if !ledger.IsFinished(task) && !isOvertaken {"},
 			{"ledger/stages.go", " && other.Epoch == producer.Epoch", ""},
 		}},
 		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.awaitsPartner(now, old)", "false && p.awaitsPartner(now, old)"}}},
