@@ -130,3 +130,21 @@ func TestDrainKeepsAJobThatBackfillHasEndedBeforeItsStart(t *testing.T) {
 
 	expectEqual(t, "epoch", s.tasks["job3"].Epoch, task.Epoch)
 }
+
+func TestTaskIsRecalledOnceInAPeriod(t *testing.T) {
+	s := newShardBeforeGap(t)
+	start := s.now + 50*second
+	s.submit("task", 500, 10*second, 70*second, startingAt(start))
+	waitForDispatch := func() {
+		for !ledger.AwaitsStart(s.tasks["task"], s.now) {
+			if s.advance(100); s.now >= start {
+				t.Fatalf("task = %v, expected a dispatch", s.tasks["task"])
+			}
+		}
+	}
+	for index, expected := range []bool{true, false} {
+		waitForDispatch()
+		expectEqual(t, fmt.Sprint("recall ", index), s.planner.recallDispatch(s.now, s.tasks["task"]), expected)
+		s.collectChanges()
+	}
+}

@@ -41,6 +41,7 @@ const Never = timeline.Forever
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
 	stages        stageIndex
+	recalls       recentRecalls
 	state         *ledger.State
 	committer     *commit.Committer
 	replicas      *replication.Manager

@@ -19,7 +19,7 @@ import (
 // The planner's timers are void afterwards, so each replica replaces it by a new one.
 func (p *Planner) RewindTime(now int64) bool {
 	wrongTime := p.state.Time()
-	for _, task := range p.state.Tasks() {
+	for task := range p.state.RereadTasks(slices.Values(p.state.Tasks())) {
 		if task.Cell != "" || task.Restart != nil || task.Recovery.GetWaitUntil() != 0 {
 			_ = p.committer.CommitTasks(wrongTime, releaseReservation(wrongTime, now, task))
 		}
