@@ -11,6 +11,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Planning from a tenant's finished jobs | [usage-profiles](usage-profiles.md) | `planner/profiles` | Current |
 | Retries, resizing, and the files of a failure | [tenant-failures](tenant-failures.md) | `planner`, `driver/exec` | Current |
 | Schedules and webhooks run beside the ledger | [schedules-and-webhooks](schedules-and-webhooks.md) | `server/recurrence`, `server/webhook` | Current |
+| Imports and exports run in the client | [imports-and-exports](imports-and-exports.md) | `cmd/umbra` | Current |
 | Lending unused power, and finishing overruns | [lending](lending.md) | `planner`, `agent/core` | Current |
 | Where the mission's goodput goes | [mission-losses](mission-losses.md) | `planner` | Current |
 | A fluid plan decides which tasks run | [fluid-plan](fluid-plan.md) | `planner/fluid` | Current |
@@ -161,6 +162,7 @@ These describe the commits that they name.
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | The audit of gaps, leases, devices and pipelines | [audit-out-of-contact](audit-out-of-contact.md) |
+| Wide runs of the simulation, where features meet | [simulation-of-combined-features](simulation-of-combined-features.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 | Why fault runs failed on a busy host | [starved-program-runs](starved-program-runs.md) |
