@@ -1,11 +1,12 @@
 # What wide runs of the simulation found where features meet
 
-The quick set passed throughout. Runs of 2,000 to 3,000 new seeds of each workload found these.
+The quick set passed throughout. Runs of 2,000 to 5,000 new seeds of each workload found these.
 
 | Finding | Cause | Change |
 | --- | --- | --- |
 | The ledger refused every revision of a moving task | Its target had registered again without devices | The registration aborts the move |
 | A rewind of the time was refused | It erased the eviction of a stopping task, and it used records that an earlier commit of the same rewind had replaced | The eviction stays, and each task is read again |
+| The ledger refused a dispatch (1 of 5,000 eviction seeds) | The window was overdue, so the job would have outlasted it and kept memory that another had reserved | Only its deadline timer starts an overdue window; no test has a fixed course for this |
 | Thousands of commits at one instant (2 of 3,000 pipeline seeds) | A placement did not cover its task, so the dispatch was recalled, and the task was placed in the same way again | A task is recalled once in 5 s |
 
 The last change bounds the loop. Why the placement fell short is not known; both tasks had a prediction and an extension.

@@ -95,6 +95,8 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 			if transaction := p.committer.NewTransaction(now, task); p.assignPartner(transaction, task) {
 				_ = p.committer.Commit(transaction)
 			}
+		case ledger.HasAdvanceReservation(old) && old.Reservation[0].Start <= now:
+			// Its deadline timer checks whether a late start still fits.
 		case ledger.HasAdvanceReservation(old) && p.canDispatch(now, old, cell, old.Reservation[0].Start):
 			if _, isBlocked := p.checkStart(old); !isBlocked {
 				task := lifecycle.CopyTask(old)
