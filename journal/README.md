@@ -81,6 +81,7 @@ that the code had when they were written. Packages are below `internal/`, except
 
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
+| A tenant's defaults are applied by the client | [run-defaults](run-defaults.md) | `server/run_defaults.go` | Current |
 | One port for gRPC, JSON and Raft | [one-port](one-port.md) | `server/gateway` | Current |
 | Identities, tokens and the directory | [identity-and-directory](identity-and-directory.md) | `cluster` | Current |
 | Environment values are encrypted | [sealed-values](sealed-values.md) | `cluster/seal` | Current |

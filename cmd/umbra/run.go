@@ -37,14 +37,21 @@ func newRunCommand() *cobra.Command {
 	command.Long = `Submit one task, print its logs as they arrive, download its outputs to the present directory,
 and exit with its exit status. SIGINT, SIGTERM, SIGHUP and a closed pipe cancel the task.
 
-The defaults are 100W besides the draw of its devices, for 10m, with a day to spare before the deadline. A task file replaces them, and flags override that.`
+Flags override a task file, which overrides the defaults of 'umbra tenant defaults'. Without any of them, a task
+has 100W besides the draw of its devices, for 10m, with a day to spare before the deadline.`
 	var hasDefaultPower bool
+	var defaults *umbrav1.RunDefaults
 	readTasks := addTaskSourceFlags(command, func(task *taskfile.Task) {
 		hasDefaultPower = task.Spec.PowerWatts == 0
-		setRunDefaults(task)
+		setRunDefaults(task, defaults)
 	})
 	uploadPaths := command.Flags().StringArray("upload", nil, "local `file` that the job finds under the same relative path in /umbra/inputs")
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		response, err := cluster.Tenants.GetRunDefaults(command.Context(), &umbrav1.GetRunDefaultsRequest{Tenant: cluster.tenant})
+		if err != nil {
+			return fmt.Errorf("read the defaults of tenant %q: %w", cluster.tenant, err)
+		}
+		defaults = response.Defaults
 		requests, err := readTasks(arguments)
 		if err != nil {
 			return err
@@ -111,9 +118,12 @@ func downloadAsNewFiles(ctx context.Context, cluster *connection, requestID stri
 	return nil
 }
 
-func setRunDefaults(task *taskfile.Task) {
-	task.Spec.PowerWatts = cmp.Or(task.Spec.PowerWatts, defaultRunWatts)
-	task.Spec.Duration = cmp.Or(task.Spec.Duration, task.Spec.MaxDuration, durationpb.New(defaultRunDuration))
+func setRunDefaults(task *taskfile.Task, defaults *umbrav1.RunDefaults) {
+	task.Spec.PowerWatts = cmp.Or(task.Spec.PowerWatts, defaults.GetPowerWatts(), defaultRunWatts)
+	task.Spec.Duration = cmp.Or(task.Spec.Duration, task.Spec.MaxDuration, defaults.GetDuration(), durationpb.New(defaultRunDuration))
+	task.Spec.MemoryBytes = cmp.Or(task.Spec.MemoryBytes, defaults.GetMemoryBytes())
+	task.Spec.StateBytes = cmp.Or(task.Spec.StateBytes, defaults.GetStateBytes())
+	task.Spec.Image = cmp.Or(task.Spec.Image, defaults.GetImage())
 	task.SetDefaultDeadline(task.Spec.Duration.AsDuration() + defaultRunSlack)
 }
 

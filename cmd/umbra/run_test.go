@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
@@ -80,6 +83,30 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		if modTime := require.Value(os.Stat("result")).ModTime(); !modTime.After(oldTime) {
 			t.Errorf("modification time = %v, expected that of the download", modTime)
 		}
+	})
+	t.Run("tenant defaults", func(t *testing.T) {
+		getSpec := func(id string, flags ...string) *umbrav1.TaskSpec {
+			expectCommand(t, fmt.Sprintf("run --id %s %s -- true", id, strings.Join(flags, " ")), 0, "")
+			task := &umbrav1.Task{}
+			require.NoError(t, protojson.Unmarshal([]byte(executeCommand(t, "", "task", "get", id, "--json").stdout), task))
+			return task.Spec
+		}
+		expectSpec := func(spec *umbrav1.TaskSpec, expected string) {
+			t.Helper()
+			if actual := fmt.Sprint(spec.PowerWatts, spec.Duration.AsDuration(), spec.MemoryBytes, spec.StateBytes); actual != expected {
+				t.Errorf("power, duration, memory and state = %s, expected %s", actual, expected)
+			}
+		}
+		expectCommand(t, "tenant defaults --power 250W --duration 30m --image missing-image", 0, "250W")
+		expectCommand(t, "run -- true", exitUsage, "missing-image")
+		expectCommand(t, "tenant defaults --memory 500MB --state 20MB --image=", 0, "250W")
+
+		expectSpec(getSpec("defaulted"), "250 30m0s 500000000 20000000")
+		expectSpec(getSpec("overridden", "--power 60W --state 1MB"), "60 30m0s 500000000 1000000")
+		expectSpec(getSpec("limited", "--max-duration 1m"), "250 1m0s 500000000 20000000")
+
+		expectCommand(t, "tenant defaults --power 0 --duration 0s --memory 0 --state 0", 0, "")
+		expectSpec(getSpec("cleared"), fmt.Sprint("100 10m0s ", 1<<30, 64<<20))
 	})
 	t.Run("make", func(t *testing.T) {
 		makefile := require.Value(filepath.Abs("../../examples/make/Makefile"))

@@ -13,9 +13,9 @@ import (
 )
 
 func newTenantCommand() *cobra.Command {
-	return newClientGroup("tenant", "Create tenants, set their quotas and export their usage",
+	return newClientGroup("tenant", "Create tenants, set their quotas and defaults, and export their usage",
 		"  umbra tenant create korin-survey\n  umbra tenant list --csv > usage.csv",
-		newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand())
+		newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand(), newTenantDefaultsCommand())
 }
 
 func newTenantCreateCommand() *cobra.Command {

@@ -40,7 +40,7 @@ import (
 var expectedAccess = map[string]string{
 	"anonymous": "",
 	"tenant": "SubmitTask SubmitTaskArray LockTaskArrays CancelTasks UpdateTask RequeueTask SubmitTasks SubmitTaskBatch PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks GetRoutes " +
-		"ArtifactService OutputService ScheduleService WebhookService PlatformService GetTenant GetIdentity",
+		"ArtifactService OutputService ScheduleService WebhookService PlatformService GetTenant GetRunDefaults UpdateRunDefaults GetIdentity",
 	"approver":  "GetTask ExplainTask ListDecisions ListTasks WatchTasks GetRoutes ApproveTask PlatformService GetIdentity",
 	"publisher": "PublishTelemetry GetIdentity",
 	"operator": "TaskService ArtifactService OutputService PlatformService ScheduleService WebhookService TenantService TokenService FleetService PolicyService " +

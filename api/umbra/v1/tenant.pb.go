@@ -9,6 +9,7 @@ package umbrav1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	fieldmaskpb "google.golang.org/protobuf/types/known/fieldmaskpb"
 	reflect "reflect"
 	sync "sync"
@@ -811,11 +812,285 @@ func (*UpdateQuotaResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{10}
 }
 
+// RunDefaults are the fields of TaskSpec that 'umbra run' and the Python executor use where their caller omits them.
+// The client fills them in, so SubmitTask never depends on them. A zero field is not set.
+type RunDefaults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the draw of the task's devices.
+	PowerWatts    float64              `protobuf:"fixed64,1,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
+	Duration      *durationpb.Duration `protobuf:"bytes,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	MemoryBytes   int64                `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StateBytes    int64                `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	Image         string               `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunDefaults) Reset() {
+	*x = RunDefaults{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunDefaults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunDefaults) ProtoMessage() {}
+
+func (x *RunDefaults) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunDefaults.ProtoReflect.Descriptor instead.
+func (*RunDefaults) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RunDefaults) GetPowerWatts() float64 {
+	if x != nil {
+		return x.PowerWatts
+	}
+	return 0
+}
+
+func (x *RunDefaults) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *RunDefaults) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *RunDefaults) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *RunDefaults) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+type GetRunDefaultsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Default: the token's tenant.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRunDefaultsRequest) Reset() {
+	*x = GetRunDefaultsRequest{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRunDefaultsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRunDefaultsRequest) ProtoMessage() {}
+
+func (x *GetRunDefaultsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRunDefaultsRequest.ProtoReflect.Descriptor instead.
+func (*GetRunDefaultsRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetRunDefaultsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type GetRunDefaultsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Defaults      *RunDefaults           `protobuf:"bytes,1,opt,name=defaults,proto3" json:"defaults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRunDefaultsResponse) Reset() {
+	*x = GetRunDefaultsResponse{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRunDefaultsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRunDefaultsResponse) ProtoMessage() {}
+
+func (x *GetRunDefaultsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRunDefaultsResponse.ProtoReflect.Descriptor instead.
+func (*GetRunDefaultsResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetRunDefaultsResponse) GetDefaults() *RunDefaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
+type UpdateRunDefaultsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Default: the token's tenant.
+	Tenant   string       `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Defaults *RunDefaults `protobuf:"bytes,2,opt,name=defaults,proto3" json:"defaults,omitempty"`
+	// The fields of defaults to store; at least one. A zero value removes a default.
+	UpdateMask    *fieldmaskpb.FieldMask `protobuf:"bytes,3,opt,name=update_mask,json=updateMask,proto3" json:"update_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRunDefaultsRequest) Reset() {
+	*x = UpdateRunDefaultsRequest{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRunDefaultsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRunDefaultsRequest) ProtoMessage() {}
+
+func (x *UpdateRunDefaultsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRunDefaultsRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRunDefaultsRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UpdateRunDefaultsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *UpdateRunDefaultsRequest) GetDefaults() *RunDefaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
+func (x *UpdateRunDefaultsRequest) GetUpdateMask() *fieldmaskpb.FieldMask {
+	if x != nil {
+		return x.UpdateMask
+	}
+	return nil
+}
+
+type UpdateRunDefaultsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Defaults      *RunDefaults           `protobuf:"bytes,1,opt,name=defaults,proto3" json:"defaults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRunDefaultsResponse) Reset() {
+	*x = UpdateRunDefaultsResponse{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRunDefaultsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRunDefaultsResponse) ProtoMessage() {}
+
+func (x *UpdateRunDefaultsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRunDefaultsResponse.ProtoReflect.Descriptor instead.
+func (*UpdateRunDefaultsResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UpdateRunDefaultsResponse) GetDefaults() *RunDefaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
 var File_umbra_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\x1a google/protobuf/field_mask.proto\"\x9d\x02\n" +
+	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a google/protobuf/field_mask.proto\"\x9d\x02\n" +
 	"\x05Quota\x12.\n" +
 	"\x13running_power_watts\x18\x01 \x01(\x01R\x11runningPowerWatts\x12;\n" +
 	"\x1areserved_energy_watt_hours\x18\x02 \x01(\x01R\x17reservedEnergyWattHours\x120\n" +
@@ -883,12 +1158,33 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\vupdate_mask\x18\x04 \x01(\v2\x1a.google.protobuf.FieldMaskR\n" +
 	"updateMaskB\b\n" +
 	"\x06target\"\x15\n" +
-	"\x13UpdateQuotaResponse2\xaa\x02\n" +
+	"\x13UpdateQuotaResponse\"\xbf\x01\n" +
+	"\vRunDefaults\x12\x1f\n" +
+	"\vpower_watts\x18\x01 \x01(\x01R\n" +
+	"powerWatts\x125\n" +
+	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12!\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x1f\n" +
+	"\vstate_bytes\x18\x04 \x01(\x03R\n" +
+	"stateBytes\x12\x14\n" +
+	"\x05image\x18\x05 \x01(\tR\x05image\"/\n" +
+	"\x15GetRunDefaultsRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"K\n" +
+	"\x16GetRunDefaultsResponse\x121\n" +
+	"\bdefaults\x18\x01 \x01(\v2\x15.umbra.v1.RunDefaultsR\bdefaults\"\xa2\x01\n" +
+	"\x18UpdateRunDefaultsRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x121\n" +
+	"\bdefaults\x18\x02 \x01(\v2\x15.umbra.v1.RunDefaultsR\bdefaults\x12;\n" +
+	"\vupdate_mask\x18\x03 \x01(\v2\x1a.google.protobuf.FieldMaskR\n" +
+	"updateMask\"N\n" +
+	"\x19UpdateRunDefaultsResponse\x121\n" +
+	"\bdefaults\x18\x01 \x01(\v2\x15.umbra.v1.RunDefaultsR\bdefaults2\xdd\x03\n" +
 	"\rTenantService\x12D\n" +
 	"\tGetTenant\x12\x1a.umbra.v1.GetTenantRequest\x1a\x1b.umbra.v1.GetTenantResponse\x12D\n" +
 	"\tListUsage\x12\x1a.umbra.v1.ListUsageRequest\x1a\x1b.umbra.v1.ListUsageResponse\x12A\n" +
 	"\bSetQuota\x12\x19.umbra.v1.SetQuotaRequest\x1a\x1a.umbra.v1.SetQuotaResponse\x12J\n" +
-	"\vUpdateQuota\x12\x1c.umbra.v1.UpdateQuotaRequest\x1a\x1d.umbra.v1.UpdateQuotaResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\vUpdateQuota\x12\x1c.umbra.v1.UpdateQuotaRequest\x1a\x1d.umbra.v1.UpdateQuotaResponse\x12S\n" +
+	"\x0eGetRunDefaults\x12\x1f.umbra.v1.GetRunDefaultsRequest\x1a .umbra.v1.GetRunDefaultsResponse\x12\\\n" +
+	"\x11UpdateRunDefaults\x12\".umbra.v1.UpdateRunDefaultsRequest\x1a#.umbra.v1.UpdateRunDefaultsResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_tenant_proto_rawDescOnce sync.Once
@@ -902,20 +1198,26 @@ func file_umbra_v1_tenant_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_tenant_proto_rawDescData
 }
 
-var file_umbra_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_umbra_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_umbra_v1_tenant_proto_goTypes = []any{
-	(*Quota)(nil),                 // 0: umbra.v1.Quota
-	(*Load)(nil),                  // 1: umbra.v1.Load
-	(*Usage)(nil),                 // 2: umbra.v1.Usage
-	(*GetTenantRequest)(nil),      // 3: umbra.v1.GetTenantRequest
-	(*GetTenantResponse)(nil),     // 4: umbra.v1.GetTenantResponse
-	(*ListUsageRequest)(nil),      // 5: umbra.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),     // 6: umbra.v1.ListUsageResponse
-	(*SetQuotaRequest)(nil),       // 7: umbra.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),      // 8: umbra.v1.SetQuotaResponse
-	(*UpdateQuotaRequest)(nil),    // 9: umbra.v1.UpdateQuotaRequest
-	(*UpdateQuotaResponse)(nil),   // 10: umbra.v1.UpdateQuotaResponse
-	(*fieldmaskpb.FieldMask)(nil), // 11: google.protobuf.FieldMask
+	(*Quota)(nil),                     // 0: umbra.v1.Quota
+	(*Load)(nil),                      // 1: umbra.v1.Load
+	(*Usage)(nil),                     // 2: umbra.v1.Usage
+	(*GetTenantRequest)(nil),          // 3: umbra.v1.GetTenantRequest
+	(*GetTenantResponse)(nil),         // 4: umbra.v1.GetTenantResponse
+	(*ListUsageRequest)(nil),          // 5: umbra.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),         // 6: umbra.v1.ListUsageResponse
+	(*SetQuotaRequest)(nil),           // 7: umbra.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),          // 8: umbra.v1.SetQuotaResponse
+	(*UpdateQuotaRequest)(nil),        // 9: umbra.v1.UpdateQuotaRequest
+	(*UpdateQuotaResponse)(nil),       // 10: umbra.v1.UpdateQuotaResponse
+	(*RunDefaults)(nil),               // 11: umbra.v1.RunDefaults
+	(*GetRunDefaultsRequest)(nil),     // 12: umbra.v1.GetRunDefaultsRequest
+	(*GetRunDefaultsResponse)(nil),    // 13: umbra.v1.GetRunDefaultsResponse
+	(*UpdateRunDefaultsRequest)(nil),  // 14: umbra.v1.UpdateRunDefaultsRequest
+	(*UpdateRunDefaultsResponse)(nil), // 15: umbra.v1.UpdateRunDefaultsResponse
+	(*fieldmaskpb.FieldMask)(nil),     // 16: google.protobuf.FieldMask
+	(*durationpb.Duration)(nil),       // 17: google.protobuf.Duration
 }
 var file_umbra_v1_tenant_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.GetTenantResponse.quota:type_name -> umbra.v1.Quota
@@ -925,20 +1227,29 @@ var file_umbra_v1_tenant_proto_depIdxs = []int32{
 	2,  // 4: umbra.v1.ListUsageResponse.usage:type_name -> umbra.v1.Usage
 	0,  // 5: umbra.v1.SetQuotaRequest.quota:type_name -> umbra.v1.Quota
 	0,  // 6: umbra.v1.UpdateQuotaRequest.quota:type_name -> umbra.v1.Quota
-	11, // 7: umbra.v1.UpdateQuotaRequest.update_mask:type_name -> google.protobuf.FieldMask
-	3,  // 8: umbra.v1.TenantService.GetTenant:input_type -> umbra.v1.GetTenantRequest
-	5,  // 9: umbra.v1.TenantService.ListUsage:input_type -> umbra.v1.ListUsageRequest
-	7,  // 10: umbra.v1.TenantService.SetQuota:input_type -> umbra.v1.SetQuotaRequest
-	9,  // 11: umbra.v1.TenantService.UpdateQuota:input_type -> umbra.v1.UpdateQuotaRequest
-	4,  // 12: umbra.v1.TenantService.GetTenant:output_type -> umbra.v1.GetTenantResponse
-	6,  // 13: umbra.v1.TenantService.ListUsage:output_type -> umbra.v1.ListUsageResponse
-	8,  // 14: umbra.v1.TenantService.SetQuota:output_type -> umbra.v1.SetQuotaResponse
-	10, // 15: umbra.v1.TenantService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 7: umbra.v1.UpdateQuotaRequest.update_mask:type_name -> google.protobuf.FieldMask
+	17, // 8: umbra.v1.RunDefaults.duration:type_name -> google.protobuf.Duration
+	11, // 9: umbra.v1.GetRunDefaultsResponse.defaults:type_name -> umbra.v1.RunDefaults
+	11, // 10: umbra.v1.UpdateRunDefaultsRequest.defaults:type_name -> umbra.v1.RunDefaults
+	16, // 11: umbra.v1.UpdateRunDefaultsRequest.update_mask:type_name -> google.protobuf.FieldMask
+	11, // 12: umbra.v1.UpdateRunDefaultsResponse.defaults:type_name -> umbra.v1.RunDefaults
+	3,  // 13: umbra.v1.TenantService.GetTenant:input_type -> umbra.v1.GetTenantRequest
+	5,  // 14: umbra.v1.TenantService.ListUsage:input_type -> umbra.v1.ListUsageRequest
+	7,  // 15: umbra.v1.TenantService.SetQuota:input_type -> umbra.v1.SetQuotaRequest
+	9,  // 16: umbra.v1.TenantService.UpdateQuota:input_type -> umbra.v1.UpdateQuotaRequest
+	12, // 17: umbra.v1.TenantService.GetRunDefaults:input_type -> umbra.v1.GetRunDefaultsRequest
+	14, // 18: umbra.v1.TenantService.UpdateRunDefaults:input_type -> umbra.v1.UpdateRunDefaultsRequest
+	4,  // 19: umbra.v1.TenantService.GetTenant:output_type -> umbra.v1.GetTenantResponse
+	6,  // 20: umbra.v1.TenantService.ListUsage:output_type -> umbra.v1.ListUsageResponse
+	8,  // 21: umbra.v1.TenantService.SetQuota:output_type -> umbra.v1.SetQuotaResponse
+	10, // 22: umbra.v1.TenantService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
+	13, // 23: umbra.v1.TenantService.GetRunDefaults:output_type -> umbra.v1.GetRunDefaultsResponse
+	15, // 24: umbra.v1.TenantService.UpdateRunDefaults:output_type -> umbra.v1.UpdateRunDefaultsResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_tenant_proto_init() }
@@ -957,7 +1268,7 @@ func file_umbra_v1_tenant_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_tenant_proto_rawDesc), len(file_umbra_v1_tenant_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TenantService_GetTenant_FullMethodName   = "/umbra.v1.TenantService/GetTenant"
-	TenantService_ListUsage_FullMethodName   = "/umbra.v1.TenantService/ListUsage"
-	TenantService_SetQuota_FullMethodName    = "/umbra.v1.TenantService/SetQuota"
-	TenantService_UpdateQuota_FullMethodName = "/umbra.v1.TenantService/UpdateQuota"
+	TenantService_GetTenant_FullMethodName         = "/umbra.v1.TenantService/GetTenant"
+	TenantService_ListUsage_FullMethodName         = "/umbra.v1.TenantService/ListUsage"
+	TenantService_SetQuota_FullMethodName          = "/umbra.v1.TenantService/SetQuota"
+	TenantService_UpdateQuota_FullMethodName       = "/umbra.v1.TenantService/UpdateQuota"
+	TenantService_GetRunDefaults_FullMethodName    = "/umbra.v1.TenantService/GetRunDefaults"
+	TenantService_UpdateRunDefaults_FullMethodName = "/umbra.v1.TenantService/UpdateRunDefaults"
 )
 
 // TenantServiceClient is the client API for TenantService service.
@@ -39,6 +41,10 @@ type TenantServiceClient interface {
 	SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*SetQuotaResponse, error)
 	// UpdateQuota changes the named fields of a tenant's quota or of the default quota, and keeps the others.
 	UpdateQuota(ctx context.Context, in *UpdateQuotaRequest, opts ...grpc.CallOption) (*UpdateQuotaResponse, error)
+	// GetRunDefaults returns a tenant's RunDefaults. A tenant may read its own.
+	GetRunDefaults(ctx context.Context, in *GetRunDefaultsRequest, opts ...grpc.CallOption) (*GetRunDefaultsResponse, error)
+	// UpdateRunDefaults changes the named fields of a tenant's RunDefaults, and keeps the others. A tenant may change its own.
+	UpdateRunDefaults(ctx context.Context, in *UpdateRunDefaultsRequest, opts ...grpc.CallOption) (*UpdateRunDefaultsResponse, error)
 }
 
 type tenantServiceClient struct {
@@ -89,6 +95,26 @@ func (c *tenantServiceClient) UpdateQuota(ctx context.Context, in *UpdateQuotaRe
 	return out, nil
 }
 
+func (c *tenantServiceClient) GetRunDefaults(ctx context.Context, in *GetRunDefaultsRequest, opts ...grpc.CallOption) (*GetRunDefaultsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetRunDefaultsResponse)
+	err := c.cc.Invoke(ctx, TenantService_GetRunDefaults_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tenantServiceClient) UpdateRunDefaults(ctx context.Context, in *UpdateRunDefaultsRequest, opts ...grpc.CallOption) (*UpdateRunDefaultsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateRunDefaultsResponse)
+	err := c.cc.Invoke(ctx, TenantService_UpdateRunDefaults_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TenantServiceServer is the server API for TenantService service.
 // All implementations must embed UnimplementedTenantServiceServer
 // for forward compatibility.
@@ -103,6 +129,10 @@ type TenantServiceServer interface {
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// UpdateQuota changes the named fields of a tenant's quota or of the default quota, and keeps the others.
 	UpdateQuota(context.Context, *UpdateQuotaRequest) (*UpdateQuotaResponse, error)
+	// GetRunDefaults returns a tenant's RunDefaults. A tenant may read its own.
+	GetRunDefaults(context.Context, *GetRunDefaultsRequest) (*GetRunDefaultsResponse, error)
+	// UpdateRunDefaults changes the named fields of a tenant's RunDefaults, and keeps the others. A tenant may change its own.
+	UpdateRunDefaults(context.Context, *UpdateRunDefaultsRequest) (*UpdateRunDefaultsResponse, error)
 	mustEmbedUnimplementedTenantServiceServer()
 }
 
@@ -124,6 +154,12 @@ func (UnimplementedTenantServiceServer) SetQuota(context.Context, *SetQuotaReque
 }
 func (UnimplementedTenantServiceServer) UpdateQuota(context.Context, *UpdateQuotaRequest) (*UpdateQuotaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateQuota not implemented")
+}
+func (UnimplementedTenantServiceServer) GetRunDefaults(context.Context, *GetRunDefaultsRequest) (*GetRunDefaultsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRunDefaults not implemented")
+}
+func (UnimplementedTenantServiceServer) UpdateRunDefaults(context.Context, *UpdateRunDefaultsRequest) (*UpdateRunDefaultsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateRunDefaults not implemented")
 }
 func (UnimplementedTenantServiceServer) mustEmbedUnimplementedTenantServiceServer() {}
 func (UnimplementedTenantServiceServer) testEmbeddedByValue()                       {}
@@ -218,6 +254,42 @@ func _TenantService_UpdateQuota_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TenantService_GetRunDefaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRunDefaultsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TenantServiceServer).GetRunDefaults(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TenantService_GetRunDefaults_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TenantServiceServer).GetRunDefaults(ctx, req.(*GetRunDefaultsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TenantService_UpdateRunDefaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateRunDefaultsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TenantServiceServer).UpdateRunDefaults(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TenantService_UpdateRunDefaults_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TenantServiceServer).UpdateRunDefaults(ctx, req.(*UpdateRunDefaultsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TenantService_ServiceDesc is the grpc.ServiceDesc for TenantService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +312,14 @@ var TenantService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateQuota",
 			Handler:    _TenantService_UpdateQuota_Handler,
+		},
+		{
+			MethodName: "GetRunDefaults",
+			Handler:    _TenantService_GetRunDefaults_Handler,
+		},
+		{
+			MethodName: "UpdateRunDefaults",
+			Handler:    _TenantService_UpdateRunDefaults_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -63,6 +63,21 @@ class ExecutorTest(unittest.TestCase):
         with umbra.Executor(self.client, duration=timedelta(days=2)) as executor:
             self.assertEqual(executor.submit(abs, -1).result(), 1)
 
+    def test_keywords_override_tenant_defaults(self) -> None:
+        def update_defaults(defaults: dict[str, object]) -> None:
+            request = {"defaults": defaults, "updateMask": "powerWatts,duration,stateBytes"}
+            self.client._transport.call("TenantService/UpdateRunDefaults", request)
+
+        self.addCleanup(update_defaults, {})
+        update_defaults({"powerWatts": 70, "duration": "90s", "stateBytes": "5000000"})
+
+        # No cell has the label, so the task is rejected, and the jobs need no Python.
+        with umbra.Executor(self.client, power_watts=40, requirements={"sensor": "x"}, group="defaults") as executor:
+            executor.submit(abs, -1)
+
+        (spec,) = [task.message["spec"] for task in self.client.list_tasks(group="defaults")]
+        self.assertEqual((spec["powerWatts"], spec["duration"], spec["stateBytes"]), (40, "90s", "5000000"))
+
     def test_output_paths_are_refused(self) -> None:
         with self.assertRaisesRegex(TypeError, "output_paths"):
             umbra.Executor(self.client, output_paths=["result"])

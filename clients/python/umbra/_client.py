@@ -436,6 +436,11 @@ class Client:
         """Delete a webhook with its undelivered events."""
         self._transport.call("WebhookService/DeleteWebhook", {"tenant": self._tenant, "name": name})
 
+    def get_run_defaults(self) -> Message:
+        """Return the API's JSON of the defaults that `umbra tenant defaults` has set for `umbra run` and Executor."""
+        response = self._transport.call("TenantService/GetRunDefaults", {"tenant": self._tenant})
+        return dict(response.get("defaults", {}))
+
     def list_platforms(self) -> list[Message]:
         """Return the API's JSON of each platform: its cells' labels and devices, its next eclipse and link gap."""
         return list(self._list_items("PlatformService/ListPlatforms", {}, "platforms"))

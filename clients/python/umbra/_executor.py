@@ -42,7 +42,8 @@ with open("/umbra/state/umbra-outcome", "wb") as file:
 
 
 class Executor(ThreadPoolExecutor):
-    """Runs each call as a task, up to max_workers at once. The other keywords are fields of TaskSpec.
+    """Runs each call as a task, up to max_workers at once. The other keywords are fields of TaskSpec,
+    and override the defaults of `umbra tenant defaults`.
 
     Functions, arguments and results must be picklable. The file that defines a function is sent along,
     unless it is part of a package or the standard library. The job's image must have all other modules.
@@ -52,10 +53,10 @@ class Executor(ThreadPoolExecutor):
         super().__init__(max_workers)
         if "output_paths" in spec_fields:
             raise TypeError("an Executor takes no output_paths; return the content from the function")
-        duration = spec_fields.get("duration", timedelta(minutes=10))
-        defaults: dict[str, Any] = {"power_watts": 100, "duration": duration, "deadline": duration + timedelta(days=1)}
+        fields = read_default_fields(client) | spec_fields
+        fields.setdefault("deadline", fields["duration"] + timedelta(days=1))
         self._client = client
-        self._spec = TaskSpec(command=["python3", "-c", JOB_PROGRAM], **(defaults | spec_fields))
+        self._spec = TaskSpec(command=["python3", "-c", JOB_PROGRAM], **fields)
         sys.modules.setdefault("__mp_main__", sys.modules["__main__"])
 
     def submit(
@@ -88,6 +89,18 @@ class Executor(ThreadPoolExecutor):
         if error is not None:
             raise error
         return result
+
+
+def read_default_fields(client: Client) -> dict[str, Any]:
+    """Return the fields of TaskSpec that the tenant's defaults set, or else the built-in ones."""
+    defaults = client.get_run_defaults()
+    return {
+        "power_watts": defaults.get("powerWatts", 100),
+        "duration": timedelta(seconds=float(defaults.get("duration", "600s").removesuffix("s"))),
+        "memory_bytes": int(defaults.get("memoryBytes", 0)) or None,
+        "state_bytes": int(defaults.get("stateBytes", 0)) or None,
+        "image": defaults.get("image") or None,
+    }
 
 
 @cache
