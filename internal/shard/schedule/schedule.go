@@ -43,10 +43,13 @@ func AddChange(change *ledger.Change, getUpdate func(cellName string) *agentpb.S
 func isVisibleToAgent(old, cell *ledgerpb.Cell) bool {
 	return old == nil || cell.Deleted || old.Liveness != cell.Liveness || old.Incarnation != cell.Incarnation ||
 		old.Reconciliation != cell.Reconciliation || ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) ||
+		ledger.IsQuarantined(old) != ledger.IsQuarantined(cell) || !slices.EqualFunc(old.MaintenanceWindows, cell.MaintenanceWindows, isSameWindow) ||
 		ledger.HasDiskFault(old) != ledger.HasDiskFault(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent) ||
 		old.Telemetry.GetDegraded() != cell.Telemetry.GetDegraded() || !isSameForecast(old.Limits, cell.Limits) ||
 		old.Telemetry.GetSafetyPower() != cell.Telemetry.GetSafetyPower() || old.Telemetry.GetSafetyHeat() != cell.Telemetry.GetSafetyHeat()
 }
+
+func isSameWindow(a, b *ledgerpb.MaintenanceWindow) bool { return a.Start == b.Start && a.End == b.End }
 
 // isSameForecast reports whether old equals limits from the start of limits on.
 func isSameForecast(old, limits []*ledgerpb.LimitStep) bool {
