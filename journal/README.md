@@ -257,7 +257,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |
 | A slow move for an announced cut was never aborted | [bug-announced-cut-stalls-move](bug-announced-cut-stalls-move.md) |
-| A short cut during a drain discards a job's unsaved work (failed fix) | [bug-short-cut-discards-grace-period](bug-short-cut-discards-grace-period.md) |
+| A short cut during a drain discarded a job's unsaved work | [bug-short-cut-discards-grace-period](bug-short-cut-discards-grace-period.md) |
 | A drain's wait for power cost a task its deadline | [bug-power-wait-costs-deadline](bug-power-wait-costs-deadline.md) |
 | A job was paused when its reservation ended during a move | [bug-move-stalls-overrunning-job](bug-move-stalls-overrunning-job.md) |
 | The logs of old instances were dropped without a notice | [bug-dropped-logs-have-no-notice](bug-dropped-logs-have-no-notice.md) |

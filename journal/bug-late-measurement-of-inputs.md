@@ -18,7 +18,7 @@ Reserving the limit instead, 20 times the archive plus 256 MiB, would reject tas
 **Cost.** The upload of any tar archive takes the time to read it: 45 s instead of 14 s for 0.74 GB that unpack to 6.4 GB, on shared cores. For the same archive from c299a07, the first
 submission after the upgrade failed at the client's timeout of 30 s, and the next succeeded after 2.5 s.
 
-**Still open,** as `window-lacks-unpacked-storage`: a task that was submitted before the upgrade was complete. The earlier release has booked its window without that storage, and may have given the storage to
+**Still open,** as `window-lacks-unpacked-storage`: a task that 0.1.0 accepted. The earlier release has booked its window without that storage, and may have given the storage to
 another task, so no later measurement can keep both promises. A submission is also accepted without a size if no upgraded holder is connected, because it would otherwise fail for the whole outage.
 
 **Tests.** `TestFirstDecisionCountsTheUnpackedSizeOfAnUpload`, `TestMeasurementOutlastsThePollsThatAwaitIt`, `TestArtifactWithoutUnpackedSizeGetsItFromALaterCommit`, `TestSizeFromAnUploadUsesTheReservationOfItsArchive`.

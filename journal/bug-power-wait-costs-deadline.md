@@ -11,6 +11,4 @@
 
 **Fix.** The wait was removed. Further bounds on the timeout had fixed the first two bugs, and a trial patch the third. No timeout avoids the last, because the agent knows neither the job's true duration nor that of the cut.
 
-**Cost.** A short cut again discards the unsaved work of a drained job. Its task is rejected if a restart misses the deadline, as one was after a cut of 1.5 s that it survived with the wait.
-
-**Test.** `core.TestEvacuationKeepsItsGracePeriodThroughAShortCut` is an expected failure, so it fails if a drain waits.
+**Later.** The wait [returned](bug-short-cut-discards-grace-period.md) for jobs whose restart has slack by their declaration, which the last case has not. `core.TestEvacuationStopsWaitingForPower` has a case for each of the four.

@@ -64,12 +64,12 @@ The issue stays open. A preallocated file system for each job would remove the c
 
 ## A cut stalls a move
 
-`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). A fix failed for the last of these cases. No code was tried for the others.
+`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). The last of these cases is narrowed. No code was tried for the others.
 
 - After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
 - A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
 - A move without a target ends in a fence, whatever the limit does.
-- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. A drain's wait for the power [was tried and undone](bug-short-cut-discards-grace-period.md).
+- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. Only a drain [waits for the power](bug-short-cut-discards-grace-period.md), for up to 10 s, and only if a restart has slack.
 
 ## A move outlasts its deadline
 

@@ -1,6 +1,9 @@
 package core
 
-import "github.com/kobalt-orbital/umbra/internal/ledger"
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+)
 
 // gracePeriod is the time that a job has, after its stop signal, to save its state
 // and request a checkpoint. An instance gets one, however many moves are attempted.
@@ -8,6 +11,8 @@ type gracePeriod struct {
 	endsAt int64
 	// requestID is the last checkpoint request before the signal.
 	requestID uint64
+	// poweredAt is the last time at which followGracePeriod found the job with power.
+	poweredAt int64
 }
 
 // hasFinalRequest reports whether the job waits in a request that followed its
@@ -17,7 +22,7 @@ func (j *job) hasFinalRequest() bool {
 }
 
 // followGracePeriod signals a job whose move is pending, and holds the move until
-// the job has responded. A job without power cannot respond, so nothing waits for it until its power returns.
+// the job has responded. A job without power cannot respond, so its move waits only for computePowerTimeout.
 // The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
@@ -50,11 +55,44 @@ func (c *Cell) followGracePeriod(j *job) {
 		c.effects.SendStopSignal(j.id)
 	}
 	m.state = movePending
-	if j.grace != nil && hasPower && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
+	if j.grace == nil {
+		return
+	}
+	if hasPower {
+		j.grace.poweredAt = c.now
+	}
+	mayRespond := hasPower || c.now < j.grace.poweredAt+c.computePowerTimeout(j, deadline)
+	if mayRespond && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
 		m.state = moveInGrace
 		// Power is granted after the jobs have advanced, so its loss does not wake the job.
 		j.wakeBy(c.now + gracePollInterval)
 	}
+}
+
+const (
+	// maxPowerTimeout bounds computePowerTimeout, because a waiting move can delay the other moves of its platform.
+	maxPowerTimeout = 10_000
+	// powerTimeoutDivisor leaves most of the slack to the errors of the declared duration and of the transfer's estimate.
+	powerTimeoutDivisor = 10
+)
+
+// computePowerTimeout returns how long the move of a signalled job waits for the job's power to return. Only the drain of a
+// healthy cell waits: any other move is due to a lack of capacity, or to a failure. The cut may last, so the timeout is a part of the
+// slack of a restart from the job's last checkpoint. A job without such slack by its declaration may need less, and must not wait.
+func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
+	task, record := j.task, c.backfill.record
+	isDrain := task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED && task.Move.Target != "" && record.GetDraining()
+	isHealthy := !record.GetTelemetry().GetDegraded() && !record.GetAgent().GetSensorLost() && !ledger.IsQuarantined(record)
+	if !isDrain || !isHealthy || task.Spec.ForbidSuspension || !ledger.SavesOnStopSignal(task) || ledger.IsOverrunning(task) {
+		return 0
+	}
+	savedWork := ledger.GetResumePoint(task).GetWorkDone()
+	// graceDeadline has the time for the transfer, but assumes the save, and ignores an update of the task's deadline.
+	latestRestart := min(graceDeadline-(j.workDone-savedWork)/task.Spec.Power, task.Spec.Deadline-c.clockOffset-(ledger.ComputeTotalWork(task)-savedWork)/task.Spec.Power)
+	if windows := record.GetMaintenanceWindows(); len(windows) > 0 {
+		latestRestart = min(latestRestart, windows[0].Start-c.clockOffset)
+	}
+	return min(maxPowerTimeout, (latestRestart-j.grace.poweredAt)/powerTimeoutDivisor)
 }
 
 // isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -109,16 +110,23 @@ func TestGracePeriodContinuesAfterACutThatOutlastsThePrecopy(t *testing.T) {
 	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
-func TestEvacuationKeepsItsGracePeriodThroughAShortCut(t *testing.T) {
-	h := newHarness(t)
-	task := h.startSignalledMove(func(task *pb.Task) { task.Spec.StopGracePeriod = 30 * second })
+// cutDuringDrain takes the reservation of a program 4 s into a grace period of 30 s, and returns it too.
+func (h *harness) cutDuringDrain(modify func(*pb.Task, *pb.Cell)) (*pb.Task, []*pb.Segment) {
+	task := h.startSignalledMove(func(task *pb.Task) { task.Spec.StopGracePeriod, task.Spec.Deadline = 30*second, 2*hour })
 	task.Move.Reason = umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
 	h.put(task)
 	h.elapse(4 * second)
-	h.expectNoOperation(core.OperationCapture)
-	reservation := task.Reservation
+	reservation, record := task.Reservation, &pb.Cell{Draining: true}
+	modify(task, record)
+	h.apply(&agentpb.ScheduleUpdate{}, record)
 	task.Reservation = nil
 	h.put(task)
+	return task, reservation
+}
+
+func TestEvacuationKeepsItsGracePeriodThroughAShortCut(t *testing.T) {
+	h := newHarness(t)
+	task, reservation := h.cutDuringDrain(func(*pb.Task, *pb.Cell) {})
 	h.elapse(9 * second)
 	h.expectPower(0)
 
@@ -126,12 +134,43 @@ func TestEvacuationKeepsItsGracePeriodThroughAShortCut(t *testing.T) {
 	h.put(task)
 	h.elapse(9 * second)
 
+	h.expectPower(task.Spec.Power)
+	h.expectNoOperation(core.OperationCapture)
+	h.cell.RequestCheckpoint(task.Id, task.Epoch)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposePrecopy)
 	h.expectSignalCount(1)
-	var violation error
-	if h.findOperation(core.OperationCapture) != nil {
-		violation = fmt.Errorf("a capture began within 22 s of the signal, expected none before the job's request or stop_grace_period=%d ms", task.Spec.StopGracePeriod)
+}
+
+func TestEvacuationStopsWaitingForPower(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify   func(*pb.Task, *pb.Cell)
+		waitTime int64
+	}{
+		"timeout expires":             {func(*pb.Task, *pb.Cell) {}, 10 * second},
+		"restart has 20 s of slack":   {func(task *pb.Task, _ *pb.Cell) { task.Move.GraceDeadline = 28 * second }, 2 * second},
+		"deadline is shortened":       {func(task *pb.Task, _ *pb.Cell) { task.Spec.Deadline = task.Spec.Duration + 14*second }, second},
+		"declaration leaves no slack": {func(task *pb.Task, _ *pb.Cell) { task.Spec.Deadline = task.Spec.Duration }, 100},
+		"job forbids suspension":      {func(task *pb.Task, _ *pb.Cell) { task.Spec.ForbidSuspension = true }, 100},
+		"job can save at any time": {func(task *pb.Task, _ *pb.Cell) {
+			task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+		}, 100},
+		"move has no target":    {func(task *pb.Task, _ *pb.Cell) { task.Move.Target = "" }, 100},
+		"move is a rebalancing": {func(task *pb.Task, _ *pb.Cell) { task.Move.Reason = umbrav1.ReasonCode_REASON_CODE_REBALANCED }, 100},
+		"cell is degraded":      {func(_ *pb.Task, cell *pb.Cell) { cell.Telemetry = &pb.Telemetry{Degraded: true} }, 100},
+		"maintenance starts after 30 s": {func(_ *pb.Task, cell *pb.Cell) {
+			cell.MaintenanceWindows = []*pb.MaintenanceWindow{{Start: 34 * second, End: hour}}
+		}, 3 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.cutDuringDrain(test.modify)
+			h.elapse(test.waitTime - 1)
+			h.expectNoOperation(core.OperationCapture)
+			h.elapse(1)
+			h.capture(core.PurposePrecopy)
+		})
 	}
-	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
 func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
