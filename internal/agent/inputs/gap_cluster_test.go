@@ -151,6 +151,10 @@ func TestStagesFollowEachOtherOutOfContact(t *testing.T) {
 		return require.Value(c.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "job"})).Task.Dispatch.GetAwaitsDependencies()
 	})
 	c.waitForFile(t, gapSourceCell, "inputs/*/content")
+	// A cell receives records in order, so it has those of all stages once it has run a later task.
+	barrier := newSpec("cat /umbra/inputs/scene", "scene")
+	barrier.Cells = []string{gapSourceCell}
+	c.runTask(t, "barrier", barrier, "pixels\n")
 	c.setLinksDown(t, true)
 	c.waitForFile(t, gapSourceCell, "schedule-v1")
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -108,10 +109,11 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 type inputVisitor func(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource) error
 
 // visitInputs locates the inputs that isSelected accepts, and calls visit concurrently for them.
+// It does not ask for the result of an awaited producer: in a link gap, that call would block the start that follows the producer.
 func (s *Staging) visitInputs(ctx context.Context, task *ledgerpb.Task, visit inputVisitor, isSelected func(index int) bool) error {
 	inputs := task.Spec.Inputs
 	for first := 0; first < len(inputs); {
-		if !isSelected(first) {
+		if !isSelected(first) || ledger.AwaitsProducer(task, inputs[first].TaskId) {
 			first++
 			continue
 		}
