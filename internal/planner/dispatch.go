@@ -64,6 +64,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	cell.isFillOwed = false
 	cost, sequence := p.committer.GetCost(), p.state.Sequence()
+	p.reserveLargeTasks(now, cell)
 	if !p.speedUpTasks(now, cell) {
 		return false
 	}

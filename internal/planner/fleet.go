@@ -101,6 +101,8 @@ type cellEntry struct {
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
+	// nextLargeReservationAt is the earliest time of the next pass of reserveLargeTasks.
+	nextLargeReservationAt int64
 	// nextFillAt is the earliest time at which the cell next offers its free load.
 	nextFillAt int64
 	// isFillOwed is set if a visit came before that.

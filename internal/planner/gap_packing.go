@@ -32,6 +32,30 @@ func (p *Planner) packGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool
 	return true
 }
 
+// reserveLargeTasks places the large waiters that would expire before the cell's next contact, as packGap does, but before the horizon opens.
+// By then, small jobs without slack have started on every cell. It precedes the fill, which would start those first.
+func (p *Planner) reserveLargeTasks(now int64, cell *cellEntry) {
+	horizon := p.findHorizon(now, cell)
+	if now < max(horizon.ReservesAt, cell.nextLargeReservationAt) || now >= horizon.OpensAt || cell.isCordoned {
+		return
+	}
+	cell.nextLargeReservationAt = now + (horizon.OpensAt-horizon.ReservesAt)/gapFillCount
+	for _, w := range p.listExpiringWaiters(cell, horizon.End) {
+		if !p.committer.IsWithinCostLimit() {
+			return
+		}
+		if p.backlog.waiters[w.id] != w || 2*w.power < p.fleet.all.ratings.GetMedianPower() {
+			continue
+		}
+		// A window of a task with a device would be revoked in the gap.
+		if old := p.state.Task(w.id); old.Spec.Resources == nil {
+			if plan := p.planWaiter(now, now, old, cell, preemption.LevelDelay); plan != nil {
+				p.commitWaiterPlan(now, old, plan)
+			}
+		}
+	}
+}
+
 // listExpiringWaiters returns the first waiters of each of the cell's queues that have neither an instance nor a window, and
 // expire before end. They are in order of tier, and then the largest first, since small ones fit around it.
 func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*waiter) {
@@ -60,23 +84,33 @@ func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*wa
 
 // dispatchTask gives old an instance on the cell from earliestStart on, if it is pending and the jobs there can yield as far as level allows. It reports whether it has.
 func (p *Planner) dispatchTask(now, earliestStart int64, old *ledgerpb.Task, cell *cellEntry, level preemption.Level) bool {
+	plan := p.planWaiter(now, earliestStart, old, cell, level)
+	return plan != nil && p.canDispatch(now, old, cell, plan.Incoming[0].Start) && p.commitWaiterPlan(now, old, plan)
+}
+
+// planWaiter returns a plan that runs old on the cell from earliestStart on, or nil if old has started or the jobs there cannot yield as far as level allows.
+func (p *Planner) planWaiter(now, earliestStart int64, old *ledgerpb.Task, cell *cellEntry, level preemption.Level) *preemption.Plan {
 	if p.committer.AddCost(1); ledger.IsStarted(old) || !p.fleet.mayPostponeOn(now, old, cell) {
-		return false
+		return nil
 	}
 	owner := p.getTenant(old.Tenant)
 	_, isHeld := p.checkPolicy(old, owner)
 	if _, isBlocked := p.checkHost(old, cell); isHeld || isBlocked {
-		return false
+		return nil
 	}
 	plan := p.newCellPlan(now, cell)
 	if !plan.AddTask(old, earliestStart, p.classifyTask(old, owner), level) {
-		return false
+		return nil
 	}
 	p.scratch.retainLastPlan()
-	plan = p.delayPlanForSaves(now, plan, old, level)
-	if start := plan.Incoming[0].Start; start < earliestStart || !p.canDispatch(now, old, cell, start) {
-		return false
+	if plan = p.delayPlanForSaves(now, plan, old, level); plan.Incoming[0].Start < earliestStart {
+		return nil
 	}
+	return plan
+}
+
+// commitWaiterPlan commits plan, a result of planWaiter for old, and reports whether the ledger has accepted it.
+func (p *Planner) commitWaiterPlan(now int64, old *ledgerpb.Task, plan *preemption.Plan) bool {
 	nominee, task := p.nominateIncoming(now, plan, old), lifecycle.CopyTask(old)
 	return p.committer.CommitTasks(now, append(p.applyNomination(now, task, &nominee), task)...) == nil
 }

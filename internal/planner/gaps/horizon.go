@@ -25,18 +25,18 @@ const (
 )
 
 // Horizon describes the dispatch for one gap. During [OpensAt, ClosesAt), jobs that start before End get their epochs.
-// From FillsAt, any waiting task may take the free load.
-type Horizon struct{ OpensAt, FillsAt, ClosesAt, End int64 }
+// From FillsAt, any waiting task may take the free load. During [ReservesAt, OpensAt), large tasks reserve their windows.
+type Horizon struct{ ReservesAt, OpensAt, FillsAt, ClosesAt, End int64 }
 
 // FindHorizon returns the horizon of the platform's present or next gap. All its times are timeline.Forever if there is none.
 func FindHorizon(state *ledger.State, platform string, now int64) Horizon {
 	start, end, hasGap := state.GetNextGap(platform, now)
 	if !hasGap || end == timeline.Forever { // No result would return from a gap without an end.
-		return Horizon{timeline.Forever, timeline.Forever, timeline.Forever, timeline.Forever}
+		return Horizon{timeline.Forever, timeline.Forever, timeline.Forever, timeline.Forever, timeline.Forever}
 	}
 	length := min(end-start, maxLength)
 	return Horizon{
-		OpensAt: start - max(minLead, length/leadDivisor), FillsAt: start - max(minLead, length/fillLeadDivisor),
+		ReservesAt: start - length, OpensAt: start - max(minLead, length/leadDivisor), FillsAt: start - max(minLead, length/fillLeadDivisor),
 		ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime,
 	}
 }
