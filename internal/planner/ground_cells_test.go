@@ -99,3 +99,28 @@ func TestPlatformHasCellsOfOneKind(t *testing.T) {
 	d.registerGroundCell("p0-c0", pb.Refusal_REFUSAL_WRONG_PLATFORM)
 	d.registerGroundCell("p0-c9", pb.Refusal_REFUSAL_WRONG_PLATFORM)
 }
+
+func TestDrainOfLastGroundCellEndsAndItsCopyReturns(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	d.registerGroundCell("g0-c0", pb.Refusal_REFUSAL_NONE)
+	id := d.submit("p0-c0", asProgram(1))
+	d.advance(minute)
+	d.report(d.newSuccessReport(id, 1), pb.Refusal_REFUSAL_NONE)
+	expectGroundCopy := func(expected bool) {
+		t.Helper()
+		for range 3 {
+			d.completeFetches(id)
+			d.advance(3 * second)
+		}
+		if object := d.state.Object(id); len(d.listHolders(id)) != ledger.RequiredCopies || (ledger.FindReplica(object, "g0-c0") != nil) != expected {
+			t.Fatalf("replicas = %v, expected three copies, and one on g0-c0 = %t", object.Replicas, expected)
+		}
+	}
+	expectGroundCopy(true)
+
+	d.drainHolder("g0-c0")
+	expectGroundCopy(false)
+
+	d.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "g0-c0"}}}, pb.Refusal_REFUSAL_NONE)
+	expectGroundCopy(true)
+}

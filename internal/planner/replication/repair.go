@@ -314,7 +314,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		})
 		isSurplus := m.areSufficientHolders(object, listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(object, others) && m.hasSpareCopy(object, replica))
-		isSurplus = isSurplus && (!replica.IsGround || !m.lacksGroundReplica(object, others))
+		isSurplus = isSurplus && (!replica.IsGround || ledger.IsLeavingService(m.state.Cell(replica.Cell).Record) || !m.lacksGroundReplica(object, others))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && replica.Cell != ledger.GetPartner(task) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
