@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -23,6 +24,29 @@ func TestUploadReplacesHoldersOnSilentPlatform(t *testing.T) {
 			}
 		}
 		d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, expected)
+	}
+}
+
+func TestRepeatedUploadLeavesSilentHoldersOnlyForConnectedOnes(t *testing.T) {
+	for name, hasConnectedCells := range map[string]bool{"other platforms in contact": true, "none in contact": false} {
+		t.Run(name, func(t *testing.T) {
+			d := newDataPlane(t, 5, 2)
+			create := &pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Create{Create: &pb.CreateArtifact{SizeBytes: 5}}}
+			first := d.changeArtifact(create, pb.Refusal_REFUSAL_NONE)
+			for cell := range d.state.Cells("") {
+				if !hasConnectedCells || ledger.FindReplica(first, cell.Name) != nil {
+					d.silencePlatform(cell.Record.Platform)
+				}
+			}
+			d.advance(4 * second)
+
+			replicas := d.changeArtifact(create, pb.Refusal_REFUSAL_NONE).Replicas
+
+			isUnexpected := func(replica *pb.Replica) bool { return replica.Retiring || d.silent[replica.Cell] == hasConnectedCells }
+			if len(replicas) != ledger.RequiredCopies || slices.ContainsFunc(replicas, isUnexpected) {
+				t.Errorf("replicas = %v, expected three with connected = %t", replicas, hasConnectedCells)
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,7 +44,9 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		}
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
 			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, nil) == nil {
-			m.replaceUploadReplicas(now, old)
+			if planned := m.planUploadReplicas(now, old); planned != old {
+				m.commitObject(now, planned)
+			}
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
 		}
 		if len(object.Labels) > 0 && object.ArrivalSequence == 0 {
@@ -78,16 +81,30 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 	return m.commitObject(now, object)
 }
 
-// replaceUploadReplicas replaces the unreachable replicas of an incomplete artifact, for the upload's next attempt.
-func (m *Manager) replaceUploadReplicas(now int64, old *ledgerpb.Object) {
+// planUploadReplicas returns a copy of old, an incomplete artifact, that replaces its unreachable replicas for the upload's next attempt. Without any it returns old.
+func (m *Manager) planUploadReplicas(now int64, old *ledgerpb.Object) *ledgerpb.Object {
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
 		replica.Retiring = replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell)
 	}
-	if !proto.Equal(object, old) && !m.state.IsReconciling() {
-		m.PlanReplicas(now, object, nil)
-		m.commitObject(now, object)
+	if proto.Equal(object, old) || m.state.IsReconciling() {
+		return old
 	}
+	m.PlanReplicas(now, object, nil)
+	return object
+}
+
+// relocateUpload returns the record of an artifact whose upload is repeated. If none of its replicas can take the upload, it moves to
+// connected cells. That discards the staged parts, and so requires that those cells can complete it.
+func (m *Manager) relocateUpload(now int64, old *ledgerpb.Object) *ledgerpb.Object {
+	isConnected := func(cell string) bool { return lifecycle.IsConnected(m.state, cell) }
+	if old.Content != nil || slices.ContainsFunc(listActiveReplicas(old, ""), isConnected) {
+		return old
+	}
+	if planned := m.planUploadReplicas(now, old); planned != old && m.state.AreSufficientHoldersOf(planned, listActiveReplicas(planned, ""), "") {
+		m.commitObject(now, planned)
+	}
+	return m.state.Object(old.Id)
 }
 
 // getPinExpiry returns until when the artifact is pinned. PinnedUntil is a deadline in another shard's time, so
@@ -115,7 +132,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
 		if !m.hasNoCopy(existing) {
-			return m.renewArtifact(now, m.restoreOrigin(now, existing, create))
+			return m.renewArtifact(now, m.relocateUpload(now, m.restoreOrigin(now, existing, create)))
 		}
 	}
 	used := m.artifactUsage[command.Tenant]
