@@ -55,7 +55,8 @@ func newArtifactIngestCommand() *cobra.Command {
 // stageFile copies the file at path into the spool of cell, which may be empty.
 func stageFile(path, dataDirectory, cell string, request *spool.Request) (spool.Entry, error) {
 	var checker convert.Checker
-	if checker.CheckIdentifier("name", request.Name); checker.Err() != nil {
+	checker.CheckIdentifier("name", request.Name)
+	if checker.ConvertArtifactLabels("labels", request.Labels); checker.Err() != nil {
 		return "", checker.Err()
 	}
 	cells, err := spool.ListCells(dataDirectory)

@@ -64,5 +64,6 @@ func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
 	if len(entries) != 1 || string(require.Value(os.ReadFile(entries[0].GetContentPath()))) != "other" {
 		t.Errorf("spool = %v, expected the refused file", entries)
 	}
+	expectCommand(t, ingest+"--label "+strings.Repeat("k", 1000)+"=v "+downloaded, exitUsage, "labels")
 	expectCommand(t, "artifact ingest --agent-dir "+t.TempDir()+" "+downloaded, exitUsage, "not the data directory of an agent")
 }
