@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +103,8 @@ func TestRecordRelease(t *testing.T) {
 	c.require(err)
 	require.WaitUntil(t, "the job has two checkpoints", func() bool { return c.getTask("running").Checkpoint.GetOutputCount() >= 2 })
 	c.startPipeline()
+	c.createSchedule()
+	c.startShiftingJob()
 
 	content := t.TempDir()
 	c.recordPages(content)
@@ -137,6 +140,7 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t)
 			content := c.openRecording(path)
 
@@ -151,6 +155,10 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 			if filepath.Base(path) != "0.1.0.zip" {
 				c.checkPipelineFinishes()
 				c.checkPages(content)
+			}
+			if !slices.Contains([]string{"0.1.0.zip", "c299a07.zip", "0.2.0.zip"}, filepath.Base(path)) {
+				c.checkScheduleRuns()
+				c.checkShiftedFile()
 			}
 		})
 	}

@@ -78,6 +78,7 @@ func TestEvictionMoveAndOverrunOfEveryReleaseFinish(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t)
 			c.limitMemory()
 			c.run("backup", "verify", filepath.Join(c.openRecording(path), "ledger.backup"))
