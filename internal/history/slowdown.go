@@ -1,9 +1,13 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"time"
 )
+
+// maxPadding bounds the time by which a reservation outlasts its job's work.
+const maxPadding = 30 * time.Second
 
 // checkSlowdowns checks that a job whose reservation was lowered has a new decision within GracePeriod (P1).
 func (t *taskChecker) checkSlowdowns() {
@@ -37,8 +41,11 @@ func isSilentlySlowed(previous, revision *Revision) bool {
 		return false
 	}
 	rest := Interval{at, previous.GetProfile()[len(previous.GetProfile())-1].End}
-	// A new profile may omit the padding of the earlier one.
-	if count := len(revision.Reservation); count > 0 && revision.Reservation[count-1].End > at {
+	// A new profile may omit the padding of the earlier one, but not its work.
+	lastPower := previous.GetProfile()[len(previous.GetProfile())-1].Power
+	whole := Interval{at, math.MaxInt64}
+	omitsOnlyPadding := sumWork(previous.GetProfile(), whole)-sumWork(revision.GetProfile(), whole) <= float64(max(power, lastPower))*maxPadding.Seconds()
+	if count := len(revision.Reservation); omitsOnlyPadding && count > 0 && revision.Reservation[count-1].End > at {
 		rest.End = min(rest.End, revision.Reservation[count-1].End)
 	}
 	return sumWork(previous.GetProfile(), rest)-sumWork(revision.GetProfile(), rest) > float64(power)*GracePeriod.Seconds()

@@ -37,13 +37,18 @@ type contentionChecker struct {
 type taskHistory struct {
 	// admittedAt is the ledger time of that submission or requeue.
 	admittedAt int64
-	// resumesOverrun is set if it was requeued with all of its duration done. Like any overrun, it then has the lowest rank.
-	resumesOverrun bool
 	// instance is the last one that a cell has started, at startedAt, or nil.
 	instance                  *job
 	firstStartedAt, startedAt time.Duration
-	// reclaimedAt is when it last took back power that it had lent, which displaces others as a start does.
+	// reclaimedAt is when it last took back power that it had lent, which displaces the leases on its cell as a start does.
 	reclaimedAt time.Duration
+	// leasedEpoch is the last epoch in which it had a lease, or 0.
+	leasedEpoch uint64
+	// evictorID is the last task that an eviction of that instance has named, or 0.
+	evictorID uint64
+	// isLosingProfile is set during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
+	isLosingProfile bool
+	shortenedEpoch  uint64
 	// wasDrained is set if its cell has been draining since then.
 	wasDrained bool
 	// displacerIDs lists the tasks that have each explained one restart.
@@ -70,15 +75,23 @@ func (c *contentionChecker) isDisturbed() bool { return c.shard.cluster.Now() < 
 // observeTask is called before task replaces old, which may be nil.
 func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if !isLive(old) {
-		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time, resumesOverrun: task.Spec.MayOverrun && task.WorkDone > task.Spec.Power*task.Spec.Duration}
+		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time}
 	}
 	if !isLive(old) || old.Spec.Revision != task.Spec.Revision {
 		c.histories[task.Id].feasibleSince = 0
 		c.updateFeasibility(task)
 	}
-	if lent := old.GetNeededPower(); lent != 0 && task.Epoch == old.Epoch && (task.NeededPower == 0 || task.NeededPower > lent) {
+	if lent := old.GetNeededPower(); lent != 0 && occupiesMemory(task) && task.Epoch == old.Epoch && (task.NeededPower == 0 || task.NeededPower > lent) {
 		c.histories[task.Id].reclaimedAt = c.shard.cluster.Now()
 	}
+	history := c.histories[task.Id]
+	if task.Lease != nil {
+		history.leasedEpoch = task.Epoch
+	}
+	if occupiesMemory(old) && task.Eviction != nil {
+		history.evictorID = task.Eviction.BeneficiaryId
+	}
+	history.isLosingProfile = occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
 	}
@@ -88,9 +101,15 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 func (c *contentionChecker) observeTransaction() {
 	for _, task := range c.shard.liveTasks {
 		c.updateFeasibility(task)
+		history := c.histories[task.Id]
 		if c.shard.cells[task.Cell].GetDraining() {
-			c.histories[task.Id].wasDrained = true
+			history.wasDrained = true
 		}
+		// The cell stops the job later, when its evictor may have finished or been updated.
+		if evictor := c.shard.liveTasks[history.evictorID]; history.isLosingProfile && history.instance != nil && evictor != nil && c.mayShortenSave(evictor, history.instance) {
+			history.shortenedEpoch = history.instance.task.Epoch
+		}
+		history.isLosingProfile = false
 	}
 }
 
@@ -98,8 +117,8 @@ func (c *contentionChecker) observeTransaction() {
 // Beyond those and its attempts, a task restarts at most once for each doubling of its duration that its deadline allows.
 func (c *contentionChecker) checkRestart(started *job) {
 	task, history, cluster := started.task, c.histories[started.task.Id], c.shard.cluster
-	previous, previousStart, wasDrained := history.instance, history.startedAt, history.wasDrained
-	history.instance, history.startedAt, history.wasDrained = started, cluster.Now(), false
+	previous, previousStart, wasDrained, evictorID := history.instance, history.startedAt, history.wasDrained, history.evictorID
+	history.instance, history.startedAt, history.wasDrained, history.evictorID = started, cluster.Now(), false, 0
 	if previous == nil {
 		history.firstStartedAt = cluster.Now()
 		return
@@ -109,11 +128,20 @@ func (c *contentionChecker) checkRestart(started *job) {
 	}
 	cluster.counters["restarts checked"]++
 	for _, other := range listByKey(c.histories) {
-		if other != history && other.instance != nil && max(other.startedAt, other.reclaimedAt) > previousStart &&
-			c.sharesBudget(other.instance.task, previous.task) && !slices.Contains(history.displacerIDs, other.instance.task.Id) {
+		if other == history || other.instance == nil {
+			continue
+		}
+		hasStarted := other.startedAt > previousStart && c.sharesBudget(other.instance.task, previous.task)
+		hasReclaimed := other.reclaimedAt > previousStart && other.instance.task.Cell == previous.task.Cell && history.leasedEpoch >= previous.task.Epoch
+		if (hasStarted || hasReclaimed) && !slices.Contains(history.displacerIDs, other.instance.task.Id) {
 			history.displacerIDs = append(history.displacerIDs, other.instance.task.Id)
 			return
 		}
+	}
+	// A job that has saved for a reserved window can restart elsewhere before that window begins.
+	if evictor := c.shard.liveTasks[evictorID]; evictor.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && c.sharesBudget(evictor, previous.task) && !slices.Contains(history.displacerIDs, evictorID) {
+		history.displacerIDs = append(history.displacerIDs, evictorID)
+		return
 	}
 	history.unexplainedRestartCount++
 	doublingCount := bits.Len64(uint64((task.Spec.Deadline - history.admittedAt) / task.Spec.Duration))
@@ -154,31 +182,56 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 	if lostTime <= 0 || task.Spec.Deadline-c.shard.time < maxSaveTime {
 		return
 	}
-	for _, other := range c.shard.liveTasks {
-		if other.Id != task.Id && c.sharesBudget(other, stopped.task) && c.mayShortenSave(other, stopped) {
-			cluster.counters["saves shortened by a higher rank"]++
-			return
-		}
+	if epoch := c.histories[task.Id].shortenedEpoch; epoch != 0 && epoch == stopped.task.Epoch || c.hasUrgentHigherRank(stopped) || c.isDisplacedOverrun(stopped) {
+		cluster.counters["saves shortened by a higher rank"]++
+		return
 	}
 	cluster.Failf("save time: epoch %d on %s lost %v of work without a fault, a cut or an urgent higher rank (signalled=%t, powered for %v since): %v",
 		stopped.task.Epoch, stopped.task.Cell, lostTime, stopped.isSignalled, stopped.poweredGraceTime, taskSummary{task})
 }
 
-// mayShortenSave reports whether other may outrank the job, and cannot wait for its save. Every reservation outranks an overrun, and need not wait for it.
+// hasUrgentHigherRank reports whether a competitor of the job may shorten its save.
+func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
+	return c.hasCompetitor(stopped, func(other *ledgerpb.Task) bool { return c.mayShortenSave(other, stopped) })
+}
+
+// isDisplacedOverrun reports whether the job overruns beside a reservation, which need not wait for its save.
+func (c *contentionChecker) isDisplacedOverrun(stopped *job) bool {
+	return c.isOverrunning(stopped) && c.hasCompetitor(stopped, func(other *ledgerpb.Task) bool { return c.shard.hasReservation(other) || other.Move != nil })
+}
+
+func (c *contentionChecker) isOverrunning(instance *job) bool {
+	spec := c.shard.liveTasks[instance.task.Id].Spec
+	return spec.MayOverrun && instance.runTime+programInterval >= time.Duration(spec.Duration)*time.Millisecond
+}
+
+// hasCompetitor reports whether a live task that satisfies isIncluded shares a budget with the job.
+func (c *contentionChecker) hasCompetitor(instance *job, isIncluded func(*ledgerpb.Task) bool) bool {
+	for _, other := range c.shard.liveTasks {
+		if other.Id != instance.task.Id && c.sharesBudget(other, instance.task) && isIncluded(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayShortenSave reports whether other may outrank the job, and cannot wait for its save.
 // The checker does not compute shares, so either of two tenants' tasks, or of two critical ones, may have the higher class.
 func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
 	task := c.shard.liveTasks[stopped.task.Id]
-	if task.Spec.MayOverrun && stopped.runTime+programInterval >= time.Duration(task.Spec.Duration)*time.Millisecond {
-		return c.shard.hasReservation(other) || other.Move != nil
+	if c.isOverrunning(stopped) && !c.shard.hasReservation(other) {
+		return false
 	}
 	history := c.histories[other.Id]
 	hasStartedEarlier := history.instance != nil && history.firstStartedAt < c.histories[task.Id].firstStartedAt
-	mayOutrank := other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
+	mayOutrank := c.isOverrunning(stopped) || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
 	end := other.Spec.Deadline
 	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {
 		end = min(end, windows[0].Start)
 	}
-	return mayOutrank && end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin
+	// A running job that forbids suspension would lose its own work in a wait.
+	isUninterruptible := other.Spec.ForbidSuspension && hasStartedEarlier && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
+	return mayOutrank && (isUninterruptible || end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin)
 }
 
 func isCritical(task *ledgerpb.Task) bool {
@@ -188,7 +241,7 @@ func isCritical(task *ledgerpb.Task) bool {
 // checkRejection checks that no critical task is rejected before its first start while lower ranks hold what it needs.
 func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
 	history := c.histories[task.Id]
-	if !isCritical(task) || history.instance != nil || history.resumesOverrun {
+	if !isCritical(task) || history.instance != nil {
 		return
 	}
 	c.shard.cluster.counters["critical rejections checked"]++
@@ -199,7 +252,9 @@ func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
 }
 
 func (c *contentionChecker) updateFeasibility(task *ledgerpb.Task) {
-	if history := c.histories[task.Id]; isCritical(task) && !c.isDisturbed() && c.fitsBesideCriticalTasks(task) {
+	// A task that is requeued with all of its duration done has the lowest rank, like any overrun.
+	isOverrunning := task.Spec.MayOverrun && task.WorkDone > task.Spec.Power*task.Spec.Duration
+	if history := c.histories[task.Id]; isCritical(task) && !isOverrunning && !c.isDisturbed() && c.fitsBesideCriticalTasks(task) {
 		history.feasibleSince = cmp.Or(history.feasibleSince, c.shard.time)
 	} else {
 		history.feasibleSince = 0

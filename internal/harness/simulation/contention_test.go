@@ -14,7 +14,11 @@ import (
 )
 
 // knownIssueRules has the start of the violation that each open bug causes.
-var knownIssueRules = map[string]string{"eviction-omits-save": "save time:", "lower-rank-blocks-critical-task": "rank:"}
+var knownIssueRules = map[string]string{
+	"eviction-omits-save":                "save time:",
+	"lower-rank-blocks-critical-task":    "rank:",
+	"blocked-window-preempts-needlessly": "renewed window:",
+}
 
 func violatesRule(err error, rule string) bool {
 	return err != nil && strings.Contains(err.Error(), "s: "+rule)
@@ -40,6 +44,7 @@ func newContentionFixture() contentionFixture {
 	shard.time, shard.cells["p0-c0"] = 1_000, &ledgerpb.Cell{Name: "p0-c0"}
 	f := contentionFixture{contentionChecker: newContentionChecker(shard, 1)}
 	f.job = &job{task: f.addTask("job", "p0-c0", umbrav1.Priority_PRIORITY_STANDARD, 81_000), jobState: jobState{runTime: 5 * time.Second}}
+	f.job.task.Epoch = 1
 	f.checkRestart(f.job)
 	return f
 }
@@ -62,6 +67,78 @@ func (f contentionFixture) restartJob(count int) {
 func (f contentionFixture) stopJobFor(priority umbrav1.Priority, deadline int64) {
 	f.addTask("beneficiary", "p0-c0", priority, deadline)
 	f.checkSaveTime(f.job)
+}
+
+// commitRevision commits the result of edit on a copy of the record with requestID.
+func (f contentionFixture) commitRevision(requestID string, edit func(*ledgerpb.Task)) {
+	old := f.shard.findTask(requestID)
+	task := proto.CloneOf(old)
+	edit(task)
+	f.observeTask(old, task)
+	f.shard.recordTask(task)
+	f.observeTransaction()
+}
+
+// startCompetitor adds a task whose job has started before the fixture's.
+func (f contentionFixture) startCompetitor(cellName string, deadline int64) *ledgerpb.Task {
+	task := f.addTask("competitor", cellName, umbrav1.Priority_PRIORITY_STANDARD, deadline)
+	task.Status = ledgerpb.Status_STATUS_STARTED
+	history := f.histories[task.Id]
+	history.instance, history.firstStartedAt = &job{task: task}, -time.Second
+	return task
+}
+
+func (f contentionFixture) requestStop(beneficiaryID uint64) {
+	f.job.task.Status = ledgerpb.Status_STATUS_STARTED
+	f.commitRevision("job", func(task *ledgerpb.Task) {
+		task.Phase, task.Eviction = ledgerpb.Phase_PHASE_STOPPING, &ledgerpb.Eviction{BeneficiaryId: beneficiaryID, TakesFootprint: true}
+	})
+}
+
+// stopJobForFinishedTask lets the beneficiary finish between the transaction that stops the job and the stop on its cell.
+func (f contentionFixture) stopJobForFinishedTask(deadline int64) {
+	f.requestStop(f.startCompetitor("p0-c0", deadline).Id)
+	f.commitRevision("competitor", func(task *ledgerpb.Task) { task.Status = ledgerpb.Status_STATUS_SUCCEEDED })
+	f.checkSaveTime(f.job)
+}
+
+func (f contentionFixture) stopJobBesideUninterruptibleJob(beneficiaryID uint64) {
+	f.startCompetitor("p0-c0", 60_000).Spec.ForbidSuspension = true
+	f.requestStop(beneficiaryID)
+	f.checkSaveTime(f.job)
+}
+
+// restartJobForWindow makes each of count restarts follow an eviction for one reserved window.
+func (f contentionFixture) restartJobForWindow(count int) {
+	window := f.addTask("window", "p0-c0", umbrav1.Priority_PRIORITY_STANDARD, 60_000)
+	window.Phase = ledgerpb.Phase_PHASE_RESERVED
+	for range count {
+		f.shard.recordTask(f.job.task)
+		f.requestStop(window.Id)
+		f.restartJob(1)
+	}
+}
+
+// restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
+func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
+	f.restartJob(4)
+	f.shard.cluster.Schedule(time.Second, func() {})
+	f.shard.cluster.RunUntil(time.Second, nil)
+	f.commitRevision("job", func(task *ledgerpb.Task) { task.Lease = lease })
+	f.startCompetitor(ownerCell, 60_000).NeededPower = 1
+	f.commitRevision("competitor", func(task *ledgerpb.Task) { task.NeededPower, task.Status = 0, ownerStatus })
+	f.restartJob(1)
+}
+
+// rejectRequeuedOverrun rejects a critical task that has done 11 s of work, once its duration is duration.
+func (f contentionFixture) rejectRequeuedOverrun(duration int64) {
+	task := proto.CloneOf(f.job.task)
+	task.Id, task.RequestId, task.Cell, task.WorkDone = 2, "critical", "", task.Spec.Power*11_000
+	task.Spec.Priority, task.Spec.MayOverrun = umbrav1.Priority_PRIORITY_CRITICAL, true
+	f.observeTask(nil, task)
+	f.shard.recordTask(task)
+	f.commitRevision("critical", func(task *ledgerpb.Task) { task.Spec.Duration = duration })
+	f.commitRevision("critical", func(task *ledgerpb.Task) { task.Status = ledgerpb.Status_STATUS_REJECTED })
 }
 
 func (f contentionFixture) stopJobAfterSignal(poweredTime time.Duration) {
@@ -92,12 +169,26 @@ func (f contentionFixture) finishRestoreWith(digest string) {
 
 func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 	const batch, critical = umbrav1.Priority_PRIORITY_BATCH, umbrav1.Priority_PRIORITY_CRITICAL
+	const started, succeeded = ledgerpb.Status_STATUS_STARTED, ledgerpb.Status_STATUS_SUCCEEDED
+	lease := &ledgerpb.Lease{}
 	for name, test := range map[string]struct {
 		act          func(contentionFixture)
 		expectedRule string
 	}{
 		"one restart for each doubling":    {func(f contentionFixture) { f.restartJob(4) }, ""},
 		"one restart more":                 {func(f contentionFixture) { f.restartJob(5) }, "restarts:"},
+		"one more for a window":            {func(f contentionFixture) { f.restartJobForWindow(5) }, ""},
+		"two more for a window":            {func(f contentionFixture) { f.restartJobForWindow(6) }, "restarts:"},
+		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
+		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
+		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},
+		"owner that finishes":              {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", succeeded) }, "restarts:"},
+		"finished task was urgent":         {func(f contentionFixture) { f.stopJobForFinishedTask(15_000) }, ""},
+		"finished task could wait":         {func(f contentionFixture) { f.stopJobForFinishedTask(60_000) }, "save time:"},
+		"stop for an uninterruptible job":  {func(f contentionFixture) { f.stopJobBesideUninterruptibleJob(2) }, ""},
+		"stop beside such a job":           {func(f contentionFixture) { f.stopJobBesideUninterruptibleJob(0) }, "save time:"},
+		"rejection of an overrun":          {func(f contentionFixture) { f.rejectRequeuedOverrun(10_000) }, ""},
+		"rejection of a former overrun":    {func(f contentionFixture) { f.rejectRequeuedOverrun(12_000) }, "rank:"},
 		"stop for an urgent higher rank":   {func(f contentionFixture) { f.stopJobFor(critical, 15_000) }, ""},
 		"stop for a rank that can wait":    {func(f contentionFixture) { f.stopJobFor(critical, 60_000) }, "save time:"},
 		"stop for a lower rank":            {func(f contentionFixture) { f.stopJobFor(batch, 15_000) }, "save time:"},

@@ -197,30 +197,39 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		switch {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
-		case isMemoryEviction(old, task, hadReservation):
+		case task.Eviction.GetTakesFootprint() && slices.Contains(l.listRenewedWindows(transaction, old.GetCell()), task.Eviction.BeneficiaryId):
+		case l.isMemoryEviction(old, task, hadReservation):
 			evictedTasks = append(evictedTasks, old)
 		case l.isExtendedUntilEviction(old, task):
 		case isPreempted && isChanged && hadReservation && old.Move == nil && task.Lease == nil:
 			victims = append(victims, old)
-		case isChanged && len(task.Reservation) > 0, occupiesMemory(task) && !occupiesMemory(old), isReclaimingWindow(old, task, transaction):
+		case isChanged && len(task.Reservation) > 0, occupiesMemory(task) && !occupiesMemory(old):
 			gainedCells[task.Cell] = true
 		}
 	}
 	l.cluster.counters["evictions"] += len(evictedTasks)
 	l.evictedForWindow = slices.DeleteFunc(evictedTasks, func(victim *ledgerpb.Task) bool { return gainedCells[victim.Cell] })
 	for _, victim := range victims {
-		if l.cluster.counters["preemptions"]++; !gainedCells[victim.Cell] {
+		switch l.cluster.counters["preemptions"]++; {
+		case gainedCells[victim.Cell]:
+		case len(l.listRenewedWindows(transaction, victim.Cell)) > 0:
+			l.cluster.Failf("renewed window: transaction %d preempts task %d on %s for a window that already had its power", l.sequence, victim.Id, victim.Cell)
+		default:
 			l.cluster.Failf("transaction %d preempts task %d on %s for no other task", l.sequence, victim.Id, victim.Cell)
 		}
 	}
 }
 
-// isReclaimingWindow reports whether task, a critical one, is decided again for the window of old, and transaction takes that window's footprint from another task.
-func isReclaimingWindow(old, task *ledgerpb.Task, transaction *ledgerpb.Transaction) bool {
-	return isCritical(task) && task.Phase == ledgerpb.Phase_PHASE_RESERVED && task.Decision.Version != old.GetDecision().GetVersion() &&
-		slices.ContainsFunc(transaction.Tasks, func(victim *ledgerpb.Task) bool {
-			return victim.Cell == task.Cell && victim.Eviction.GetTakesFootprint() || victim.Eviction.GetBeneficiaryId() == task.Id
-		})
+// listRenewedWindows returns the ids of the critical tasks that transaction decides again for a window on the named cell.
+// Such a window can keep its segments, and evict a job that has outlasted its reservation into it.
+func (l *ledgerChecker) listRenewedWindows(transaction *ledgerpb.Transaction, cellName string) (ids []uint64) {
+	for _, task := range transaction.Tasks {
+		old := l.findTask(task.RequestId)
+		if task.Cell == cellName && isCritical(task) && task.Phase == ledgerpb.Phase_PHASE_RESERVED && old.GetPhase() == task.Phase && task.Decision.Version != old.Decision.Version {
+			ids = append(ids, task.Id)
+		}
+	}
+	return ids
 }
 
 // hasReservation reports whether task, which may be nil, has a reservation that has not ended.

@@ -34,15 +34,22 @@ func yieldsMemory(decision explanation) bool {
 
 // isMemoryEviction reports whether task ends the instance of old for the memory of another.
 // A job that forbids suspension ends with its reservation or its lease in any case.
-func isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
+func (l *ledgerChecker) isMemoryEviction(old, task *ledgerpb.Task, hadReservation bool) bool {
 	if task.Spec.GetForbidSuspension() && (!hadReservation || task.Lease != nil) {
 		return false
 	}
-	if getStop(task).GetCause() == ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY {
+	if getStop(task).GetCause() == ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY && old.Eviction.GetTakesFootprint() && l.isDeadlineOutOfReach(task) {
 		return false // The task ends for its own deadline, before its scheduled eviction.
 	}
 	isFenced := task.Epoch > old.GetEpoch() && task.Decision.GetVersion() != old.GetDecision().GetVersion()
 	return occupiesMemory(old) && !occupiesMemory(task) && (yieldsMemory(getStop(task)) || isFenced && yieldsMemory(task.Decision))
+}
+
+// isDeadlineOutOfReach reports whether task could not wait for the answer to a stop, and then do its remaining work before it is rejected.
+func (l *ledgerChecker) isDeadlineOutOfReach(task *ledgerpb.Task) bool {
+	const maxAnswerDelay = 3_000
+	remainingTime := max(task.Spec.Duration, task.EstimatedDuration) - task.WorkDone/task.Spec.Power
+	return task.Spec.Deadline-l.time <= max(remainingTime+startMargin, rejectionMargin+maxAnswerDelay)
 }
 
 // restatesEviction reports whether old has a scheduled eviction, whose reason task repeats.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -19,7 +20,7 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	if ledger.IsStopping(task) && !ledger.IsStopping(old) {
 		l.cluster.counters["stops that await their cell"]++
 	}
-	if !ledger.HasJobExited(old) || ledger.IsBlocked(old) || isHandoff(old, task) && ledger.HasJobExited(task) || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
+	if !ledger.HasJobExited(old) || l.hasLostProducer(old) || isHandoff(old, task) && ledger.HasJobExited(task) || old.FencedInstance != nil || task.FencedInstance != nil && task.Status == ledgerpb.Status_STATUS_STARTED {
 		return
 	}
 	l.cluster.counters["revisions after a job's end"]++
@@ -28,4 +29,15 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	if task.Move != nil || (task.Epoch != old.Epoch || task.Status == ledgerpb.Status_STATUS_REJECTED) && !isRestart {
 		l.cluster.Failf("%v discards a job that had ended", taskSummary{task})
 	}
+}
+
+// hasLostProducer reports whether stage was dispatched behind an instance that is fenced, or has ended without success, by the end of the last transaction.
+func (l *ledgerChecker) hasLostProducer(stage *ledgerpb.Task) bool {
+	return slices.ContainsFunc(stage.Dispatch.GetProducers(), func(listed *ledgerpb.Producer) bool {
+		revisions := slices.Concat(l.revisions[listed.TaskId], l.transactions[len(l.transactions)-1].Tasks)
+		return slices.ContainsFunc(revisions, func(producer *ledgerpb.Task) bool {
+			isIntact := producer.Status == ledgerpb.Status_STATUS_STARTED || producer.Status == ledgerpb.Status_STATUS_SUCCEEDED
+			return producer.Id == listed.TaskId && (producer.Epoch > listed.Epoch || producer.Epoch == listed.Epoch && !isIntact)
+		})
+	})
 }

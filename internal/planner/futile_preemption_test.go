@@ -1,0 +1,36 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestBlockedWindowPreemptsOnlyTheJobThatItEvicts(t *testing.T) {
+	const largeMemory, smallMemory = cellMemory / 10 * 6, cellMemory / 10
+	s := newTestShard(t, 3, 1)
+	s.submit("large", 400, 50*second, hour, asProgram, withMemory(largeMemory), onPlatform("p0"))
+	s.submit("window", 800, 10*second, 73*second, asCritical, withMemory(largeMemory), onPlatform("p0"), startingAt(s.now+minute))
+	s.expectReservedWindow("window", true)
+	s.publish("p0-c0", 500)
+	s.advance(25 * second)
+	s.publish("p0-c0", 2000)
+	s.submit("small", 100, 5*minute, hour, asProgram, asBatch, withMemory(smallMemory), onPlatform("p0"))
+	s.changes = nil
+
+	s.advance(40 * second)
+
+	s.expectFirstInstanceRunning("window")
+	s.expectFirstInstanceRunning("small")
+	var violation error
+	for _, change := range s.changes {
+		for _, task := range change.Transaction.Tasks {
+			if task.RequestId == "small" && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED {
+				violation = fmt.Errorf("decision = {%v}, expected no preemption of a job that fits beside the window", task.Decision)
+			}
+		}
+	}
+	require.ExpectedFailure(t, "blocked-window-preempts-needlessly", violation)
+}
