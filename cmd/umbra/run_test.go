@@ -115,9 +115,8 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		for name, content := range map[string]string{"a.txt": "one two", "b.txt": "one two", "c.txt": "x y z"} {
 			require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
 		}
-		if _, err := exec.LookPath("make"); err != nil {
-			t.Skip(err)
-		}
+		_, err := exec.LookPath("make")
+		sandboxtest.SkipIfUnavailable(t, err)
 
 		output, err := exec.CommandContext(t.Context(), "make", "-j3", "-f", makefile).CombinedOutput()
 

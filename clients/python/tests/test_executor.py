@@ -52,7 +52,7 @@ class ExecutorTest(unittest.TestCase):
 
         self.assertEqual(self.client.wait("cramped").state, umbra.TaskState.SUCCEEDED)
 
-    @unittest.skipUnless(Path("/usr/bin/python3").exists(), "jobs have no Python")
+    @unittest.skipUnless(Path("/usr/bin/python3").exists() or os.environ.get("CI") == "true", "jobs have no Python")
     def test_function_of_main_module_runs_as_tasks(self) -> None:
         (script := self.directory / "squares.py").write_text(PROGRAM)
         environment = os.environ | {"PYTHONPATH": str(Path(umbra.__file__).parents[1])}
