@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -81,11 +82,29 @@ func TestJobThatOutlastsItsPredictionKeepsItsRank(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.finishPrograms("earlier", 3)
 	s.submit("long", 1000, declaredTime, 5*trueTime, mayOverrun)
-	s.advanceEndless("long", 4*trueTime)
-	task := s.tasks["long"]
-	if runTime := ledger.EstimateWorkDone(task, s.now) / task.Spec.Power; runTime < 4*trueTime-5*second || ledger.GetRank(task) != ledger.RankStandard {
-		t.Errorf("run time = %d ms with rank %v, expected about %d with a standard reservation", runTime, ledger.GetRank(task), 4*trueTime)
+	for elapsed := int64(second); elapsed <= 4*trueTime; elapsed += second {
+		s.advanceEndless("long", second)
+		task := s.tasks["long"]
+		if runTime := ledger.EstimateWorkDone(task, s.now) / task.Spec.Power; runTime < elapsed-5*second || task.Lease != nil || ledger.GetRank(task) != ledger.RankStandard {
+			t.Fatalf("run time = %d ms with rank %v and lease %v, expected about %d with a standard reservation", runTime, ledger.GetRank(task), task.Lease, elapsed)
+		}
 	}
+}
+
+func TestJobThatOutlastsItsPredictionPrecedesALaterTask(t *testing.T) {
+	const timeout, neededTime = 3 * trueTime, trueTime * 25 / 10
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("earlier", 3)
+	s.submit("long", 1000, declaredTime, timeout, mayOverrun)
+	s.submit("window", 1500, trueTime, 10*hour, startingAt(s.now+trueTime*12/10))
+
+	s.advanceEndless("long", timeout)
+
+	var violation error
+	if runTime := ledger.EstimateWorkDone(s.tasks["long"], s.now) / (1000 * watt); runTime < neededTime {
+		violation = fmt.Errorf("run time = %d ms at the deadline, expected at least %d", runTime, neededTime)
+	}
+	require.ExpectedFailure(t, "shortened-job-waits-behind-windows", violation)
 }
 
 func TestTenantWithoutAFeasibleDeclarationGetsTrials(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -63,4 +64,36 @@ func TestConsumerToleratesAShareOfFailures(t *testing.T) {
 	s.tryWithFinished(requeue)
 	s.advance(10_000)
 	s.expectInputs("most", "[tile1 tile2]")
+}
+
+func TestRestoredConsumerResumesWithTheInputsOfItsCheckpoint(t *testing.T) {
+	s := newTestShard(t, 3, 2)
+	tileIDs := listRequestIDs("tile", 3)
+	for _, requestID := range tileIDs {
+		s.submit(requestID, 100, minute, 10*hour, asProgram, dependingOn())
+	}
+	s.submit("consumer", 100, minute, 10*hour, asProgram, readingTiles(1))
+	m := newRestoreModel(s, 0)
+	s.failTask("tile0")
+	for _, requestID := range tileIDs[1:] {
+		m.storeVersion(s.tasks[requestID], &pb.StoredExit{})
+	}
+	s.advance(second)
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	m.storeVersion(s.tasks["consumer"], nil)
+	savedInputCount := len(s.tasks["consumer"].Spec.Inputs)
+
+	m.restoreBackup()
+	m.finishRestore(true)
+	if tile := s.tasks["tile0"]; ledger.IsStarted(tile) {
+		m.storeVersion(tile, &pb.StoredExit{})
+	}
+	s.advance(second)
+
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	var violation error
+	if consumer := s.tasks["consumer"]; ledger.GetResumePoint(consumer) != nil && len(consumer.Spec.Inputs) != savedInputCount {
+		violation = fmt.Errorf("the consumer resumes with %d inputs, expected the %d of its checkpoint", len(consumer.Spec.Inputs), savedInputCount)
+	}
+	require.ExpectedFailure(t, "restore-adds-input-to-stage", violation)
 }

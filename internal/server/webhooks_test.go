@@ -73,10 +73,14 @@ func (c *testCluster) startReceiver(webhook *umbrav1.Webhook) *webhookReceiver {
 func (r *webhookReceiver) waitForEvents(t *testing.T, requestID string, expectedTypes ...string) {
 	t.Helper()
 	require.WaitUntil(t, fmt.Sprint(requestID, " has the events ", expectedTypes), func() bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return slices.Equal(r.eventTypes[requestID], expectedTypes)
+		return slices.Equal(r.listEventTypes(requestID), expectedTypes)
 	})
+}
+
+func (r *webhookReceiver) listEventTypes(requestID string) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.eventTypes[requestID])
 }
 
 func (c *testCluster) allowOrigins(origins ...string) {
@@ -145,6 +149,9 @@ func TestWebhookOutlastsTheChangeFeed(t *testing.T) {
 	receiver.statusCode.Store(http.StatusServiceUnavailable)
 	c.submitRejectedTask("blocked", nil)
 	c.waitForWebhookError("status 503")
+	c.submitRejectedTask("requeued", nil)
+	require.Value(c.tenant.Tasks.RequeueTask(t.Context(), &umbrav1.RequeueTaskRequest{RequestId: "requeued", Changes: &umbrav1.TaskChanges{Deadline: testDeadline}}))
+	require.Value(c.tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "requeued"}))
 	server, taskCount := c.nodes["s0"].server, 0
 	sequence := require.Value(server.shards.Query(t.Context(), 0, &shardpb.Query{})).Sequence
 	policy := require.Value(server.shards.ReadPolicy(t.Context(), 0))
@@ -163,4 +170,14 @@ func TestWebhookOutlastsTheChangeFeed(t *testing.T) {
 		receiver.waitForEvents(t, fmt.Sprint("task", index), "task.rejected")
 	}
 	receiver.waitForEvents(t, "earlier")
+	var eventTypes []string
+	require.WaitUntil(t, "the cancellation is delivered", func() bool {
+		eventTypes = receiver.listEventTypes("requeued")
+		return slices.Contains(eventTypes, "task.cancelled")
+	})
+	var violation error
+	if eventTypes[0] != "task.rejected" {
+		violation = fmt.Errorf("events = %v, expected task.rejected first", eventTypes)
+	}
+	require.ExpectedFailure(t, "webhook-misses-replaced-state", violation)
 }
