@@ -46,6 +46,7 @@ func newScenarioBoundCommand() *cobra.Command {
 				addRow("Fleet heat relaxation", bound.FleetHeat)
 				addRow("Pinned platforms relaxation", bound.PinnedPlatforms)
 				addRow("Goodput bound", bound.WattSeconds)
+				addRow("Goodput bound with contacts", bound.WithContacts)
 			})
 		},
 	}

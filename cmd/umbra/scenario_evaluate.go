@@ -76,6 +76,7 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	rows.addRow("SHARE OF THE POWER BUDGET")
 	use := report.BudgetUse
 	addNumber("Upper bound", report.Bound.WattSeconds/max(1, report.Bound.Budget))
+	addNumber("Upper bound with contacts", report.Bound.WithContacts/max(1, report.Bound.Budget))
 	addNumber("Finished in time", use.Finished)
 	addNumber("Drawn by unfinished tasks", use.Unfinished)
 	addNumber("Reserved and not drawn", use.Padding)

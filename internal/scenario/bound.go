@@ -12,6 +12,9 @@ const (
 	platformGridSize = 24
 )
 
+// boundTolerance absorbs rounding errors in the test of whether a task is feasible.
+const boundTolerance = 1e-9
+
 // Bound is an upper bound on a scenario's goodput, in watt-seconds, and the
 // relaxations of which it is the smallest. docs/scenarios.md derives them.
 type Bound struct {
@@ -25,6 +28,8 @@ type Bound struct {
 	FleetPower      float64 `json:"fleet_power"`
 	FleetHeat       float64 `json:"fleet_heat"`
 	PinnedPlatforms float64 `json:"pinned_platforms"`
+	// WithContacts is at most WattSeconds, and also respects the gaps of the ground links.
+	WithContacts float64 `json:"with_contacts"`
 }
 
 // ComputeBound reads the scenario at path twice and returns its goodput bound.
@@ -48,7 +53,11 @@ func readTasks(path string, visit func(*Submit, fluidJob, int)) (*boundBuilder, 
 	if err != nil {
 		return nil, nil, err
 	}
-	builder := newBoundBuilder(outline)
+	linkModel, err := outline.NewLinkModel()
+	if err != nil {
+		return nil, nil, err
+	}
+	builder := newBoundBuilder(outline, linkModel)
 	seed, seenTasks := maphash.MakeSeed(), make(map[uint64]struct{}, outline.SubmitCount)
 	for event, err := range ReadEvents(path) {
 		if err != nil {
@@ -72,9 +81,10 @@ type boundBuilder struct {
 	maxPowerWatts, maxHeatWatts float64
 	fleet                       *relaxation
 	pinned                      []*relaxation // By platform; nil without pinned tasks.
+	contacts                    *contactRelaxation
 }
 
-func newBoundBuilder(outline *Outline) *boundBuilder {
+func newBoundBuilder(outline *Outline, linkModel *LinkModel) *boundBuilder {
 	powerFactor, heatFactor := 1.0, 1.0
 	for _, limit := range outline.Limits {
 		powerFactor = max(powerFactor, getOrDefault(limit.PowerFactor, 1))
@@ -87,6 +97,7 @@ func newBoundBuilder(outline *Outline) *boundBuilder {
 		maxHeatWatts:  fleet.CellHeatWatts*heatFactor - fleet.SafetyHeatWatts,
 		fleet:         newRelaxation(fleetGridSize, outline.EndTime.Seconds()),
 		pinned:        make([]*relaxation, fleet.Platforms),
+		contacts:      newContactRelaxation(outline, linkModel),
 	}
 }
 
@@ -98,6 +109,7 @@ func (b *boundBuilder) addTask(task *Submit, visit func(*Submit, fluidJob, int))
 	}
 	b.bound.Feasible += task.GetWattSeconds()
 	b.fleet.addJob(job)
+	b.contacts.addJob(task, job)
 	platformIndex := -1
 	if len(task.Platforms) == 1 {
 		platformIndex, _ = b.outline.Fleet.ParsePlatformName(task.Platforms[0]) // The reader has validated it.
@@ -131,15 +143,16 @@ func (b *boundBuilder) relaxTask(task *Submit) (fluidJob, bool) {
 		}
 		job.release = max(job.release, approveTime)
 	}
-	const tolerance = 1e-9
-	return job, job.powerWatts >= min(task.GetMinPowerWatts(), task.GetActualPowerWatts())*(1-tolerance) && job.getSlack() >= -tolerance
+	return job, job.powerWatts >= min(task.GetMinPowerWatts(), task.GetActualPowerWatts())*(1-boundTolerance) && job.getSlack() >= -boundTolerance
 }
 
 func (b *boundBuilder) computeBound(model *LimitModel) Bound {
 	var fleetPower, fleetHeat [fleetGridSize]float64
+	var powerBudgets [][]float64
 	pinnedLoss := 0.0
 	for platformIndex, pinned := range b.pinned {
 		power, heat := integratePlatformBudget(model, platformIndex, b.outline.EndTime)
+		powerBudgets = append(powerBudgets, power)
 		for i := range fleetGridSize {
 			fleetPower[i] += power[i]
 			fleetHeat[i] += heat[i]
@@ -154,6 +167,7 @@ func (b *boundBuilder) computeBound(model *LimitModel) Bound {
 	bound.FleetHeat = max(0, bound.Feasible-b.fleet.computeHeatLoss(fleetHeat[:]))
 	bound.PinnedPlatforms = max(0, bound.Feasible-pinnedLoss)
 	bound.WattSeconds = min(bound.FleetPower, bound.FleetHeat, bound.PinnedPlatforms)
+	bound.WithContacts = min(bound.WattSeconds, b.contacts.computeBound(powerBudgets))
 	return bound
 }
 
