@@ -129,7 +129,7 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 	if isDeferred && decision.WindowReserved && task.StartedAt == 0 && decision != old.GetDecision() {
 		s.windowStarts[task.Id] = append(s.windowStarts[task.Id], decision.WindowStart)
 	}
-	isFirstStart := task.StartedAt != old.GetStartedAt()
+	isFirstStart := task.StartedAt != 0 && task.StartedAt != old.GetStartedAt() // A recall clears StartedAt.
 	if isFirstStart {
 		s.startDelays.add(float64(task.StartedAt-task.SubmittedAt)/1000, 1)
 	}
