@@ -4,6 +4,9 @@ import "time"
 
 const (
 	minLeaderTimeout = 150 * time.Millisecond
+	// The timeout includes four round trips, but beyond maxRoundTripAllowance only two. Those cover a fast
+	// retransmission, which the following heartbeats trigger. journal/leader-region.md has the measurements.
+	maxRoundTripAllowance = 320 * time.Millisecond
 	// A leader may be delayFactor times as late as any recent message or tick.
 	delayFactor = 5
 	// The peak delay falls by a factor of e in delayDecayTime, which is about the period of the garbage collector.
@@ -42,6 +45,11 @@ func (n *Node) recordLeaderMessage(sender *peer) {
 
 // computeLeaderTimeout returns the time without a message after which this follower campaigns.
 func (n *Node) computeLeaderTimeout() time.Duration {
-	timeout := 4*n.peers.getPeer(n.leader).roundTrip + delayFactor*n.detector.peakDelay
+	return n.detector.computeTimeout(n.peers.getPeer(n.leader).roundTrip)
+}
+
+// computeTimeout returns the timeout for a leader at the given roundTrip.
+func (d *failureDetector) computeTimeout(roundTrip time.Duration) time.Duration {
+	timeout := min(4*roundTrip, max(2*roundTrip, maxRoundTripAllowance)) + delayFactor*d.peakDelay
 	return min(max(timeout, minLeaderTimeout), electionTimeout)
 }
