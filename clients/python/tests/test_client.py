@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -122,6 +122,22 @@ class ClientTest(unittest.TestCase):
             self.client.set_link_plan("p1")
         operator.set_link_plan("p1")
         self.assertEqual(operator.get_link_plan("p1"), {"platform": "p1"})
+
+    def test_link_plan_converts_time_zones_and_rounds_rates_up(self) -> None:
+        operator = self.enterContext(
+            umbra.Client(self.config["endpoints"], self.config["ca_file"], self.config["operator_token"])
+        )
+        self.addCleanup(operator.set_link_plan, "p1")
+        start = (datetime.now(UTC) + timedelta(days=1)).replace(microsecond=0)
+        # A rate of 0 would plan a gap.
+        operator.set_link_plan("p1", crosslink=[(start.astimezone(timezone(timedelta(hours=9))), 0.5)])
+        expected = {"platform": "p1", "crosslink": [{"start": f"{start:%Y-%m-%dT%H:%M:%SZ}", "bitsPerSecond": "1"}]}
+        self.assertEqual(operator.get_link_plan("p1"), expected)
+        with self.assertRaisesRegex(ValueError, "time zone"):
+            operator.set_link_plan("p1", ground_link=[(start.replace(tzinfo=None), 0)])
+        self.assertEqual(operator.get_link_plan("p1"), expected)
+        with self.assertRaisesRegex(umbra.UmbraError, "not_found"):
+            operator.get_link_plan("p99")
 
     def test_submit_is_idempotent_and_errors_have_codes(self) -> None:
         spec = replace(SPEC, duration=timedelta(minutes=5))

@@ -84,3 +84,24 @@ func TestGroundCellsServeTenantsWhilePlatformsAreOutOfContact(t *testing.T) {
 		})
 	}
 }
+
+// Without ground cells, this is the known issue silent-platform-costs-deadline.
+func TestGroundCellsAcknowledgeCheckpointsWhileTheOtherPlatformIsSilent(t *testing.T) {
+	t.Parallel()
+	_, sandboxErr := exec.New(exec.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
+	shape := devcluster.NewShape(2, 2)
+	shape.ServerCount, shape.CellsPerProcess, shape.Fleet.GroundCells = 1, 2, 3
+	job := jobTest{t, clustertest.Start(t, shape)}
+	job.cluster.FindProcess("p1-c0").Kill()
+	spec := newScriptSpec(`echo 1 > step; umbra job checkpoint && echo acknowledged`)
+	spec.Platforms, spec.OutputPaths = []string{"p0"}, []string{"step"}
+
+	job.submit("calling", spec)
+
+	job.waitForState("calling", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	job.requireLogs("calling", "acknowledged\n")
+	if cell := require.Value(job.cluster.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p1-c0"})).Cell; cell.State == umbrav1.CellState_CELL_STATE_LOST {
+		t.Errorf("state of p1-c0 = %v, expected an acknowledgement before its platform is fenced", cell.State)
+	}
+}
