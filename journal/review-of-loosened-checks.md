@@ -1,0 +1,80 @@
+# Review of the checks that were loosened before 0.3.0
+
+A reviewer who wrote none of the changes judged each check that 58b60ea1 to 08b970b7 had loosened against [the guarantees](../docs/guarantees.md).
+The verdicts are model-labelled. An exemption that stays has a planted violation just outside it, unless its row says otherwise.
+
+## Simulation
+
+The first five exemptions were undone together. Of the contention workload's seeds 1 to 1,200, 216 and 1118 then failed, and of 400 seeds of the
+eviction workload, 252. With the exemptions, none of those 1,200 failed.
+
+| Change | Verdict |
+| --- | --- |
+| A critical window that is decided again explained any preemption on its cell | Narrowed to the loss of a footprint whose eviction names that window. It had hidden a bug in seeds 216, 1150 and 1513 of 4,000: a job loses its power for memory, and has it back in the next transaction. That became `blocked-window-preempts-needlessly`. |
+| A change of cell is a gain | Approved. The same segments on another cell take that cell's power. They explain nothing on the cell that they leave. |
+| A stop for expiry is no eviction | Narrowed to a job that had a scheduled eviction, and whose deadline is out of reach. |
+| A requeued overrun is exempt from the rank rule | Approved, since an overrun is a lease. The exemption lasted for the task's life, and now ends when its work no longer exceeds its duration. |
+| An owner that reclaims power explains a restart | Narrowed to a job with a lease on the owner's cell. An owner that only finished had counted too. |
+| A blocked stage that has ended may be discarded | Narrowed to a stage whose producer was fenced or has failed. |
+| Two fixed tests replaced the search for known issues | Approved: the search would now fail by chance. But the quick sets tolerated any number of violations of the rank and save rules, so neither could fail there. They now tolerate one seed. |
+| `lower-rank-blocks-critical-task` lists fewer causes | Approved. One has a passing test, one is now the manual's rule for overruns, and no seed below broke the rank rule. The other two have no test of their own. |
+| A slow link releases its queue when the fault ends | Approved. The repair already emptied the queue, while messages in it kept their delay. It changes a fault, and no rule. |
+
+The planner's author asked for three more exemptions. Each was granted only for the task that the job's eviction names.
+
+| Seeds | Exemption |
+| --- | --- |
+| 1003919, 4001368 | That task was urgent in the transaction that stopped the job, and had finished or changed before the cell followed. A first version accepted any competitor, and hid the lost save of seed 3481. |
+| 1001248 | That task runs, forbids suspension, and started earlier, so it cannot wait. |
+| 4004181 | That task's window has yet to begin. It still explains only one restart. |
+
+SWEEPS
+
+Still loose, and older than these changes: any competing reservation excuses the lost save of an overrun, although the manual lets a lease delay a start by its save time.
+
+## The history checker
+
+| Change | Verdict |
+| --- | --- |
+| `work_discarded` exempts a handoff | Approved. It holds only while the partner starts no instance. A stage that awaits its dependencies is also exempt, without the simulation's narrower condition. |
+| `unissued_instance` ignores a source's copies after its partner's start | Approved. Those are events of storage. Every event of the instance counts, where at first only its stop did. |
+| `silent_slowdown` compares only until the new reservation ends | Narrowed. A reservation that was cut off early lost nothing by that measure. The shorter horizon now needs a total loss of at most 30 s of work; extra padding is at most 8 s. |
+
+## The audit
+
+| Change | Verdict |
+| --- | --- |
+| `startedAt` may come from the dispatch | Approved. It is still compared. |
+| An update may start an evicted task | Approved. Such a task has no instance to end. |
+| A held stage has an epoch | Approved. It may have no checkpoint and no success. |
+| Granted epochs count as issued | Approved. Each counts only on its own cell. |
+| A lease may exceed a quota for 1 s | Approved. The check is new, and that of reservations is unchanged. |
+| A gap excuses the ledger's limits | Right, since no publication arrives, and metered draw is never excused. Too loose in that any limit passed. |
+| A job may start on a draining cell | Too loose: any maintenance of the cell, at any time, excused any reserved start. Only a window from before the drain stands. |
+| "did not exit" is no failure | Too loose: only a program can overrun. |
+| An "optional" canary need not succeed | Too loose: it could also fail. |
+
+AUDIT
+
+## Replaced tests
+
+| Test | Verdict |
+| --- | --- |
+| Corrupt downloads in Python | As strict. The same bytes are replaced after the new codec, with the same assertions. |
+| A corrupt request of chunks | As strict. The request is now a message, so its last byte is that of a digest. |
+| A record of a later format | As strict, one format later. |
+| A cut ignores a task that has changed | Replaced by `TestPreparedCutIsDiscardedIfATaskOfItsCellHasChanged`. |
+| A job that outlasts its prediction keeps its rank | Weaker: only the end was checked. It now checks every second. The other prediction tests follow [a decided change](usage-profiles.md). |
+| A drain keeps its grace period through a short cut (7bad217c) | As strict. An expected failure became a test. |
+
+Between a41727b4 and 58b60ea1, 76 test names disappeared. They were compared with their commits' new tests by name, and only seven were read.
+33 left with the support for mixed versions, and most others with the quota coordinator, the tenure of publishers and the old overruns.
+One replacement is weaker: jobs that overrun on one quota could not stop each other in turn, and now may, for four instances each (25311a46). That follows from planning an evicted overrun for twice its run time.
+
+## Skips and known issues
+
+- Three tests skipped silently where `make`, `/usr/bin/python3` or `SO_PEEK_OFF` was missing. They now fail in CI. Every other skip follows a flag, except that of the orbits' reference data, which CI reports.
+- Both `silent-platform-*` entries stay limits. [The journal](open-issues-moves.md#a-silent-platform-costs-a-deadline) shows that each fix breaks another promise.
+- `shortened-job-waits-behind-windows` is an open bug: a plan could reserve until the deadline, as it does for a critical task. It was the only entry without a test.
+  A wrong guess was that any later window shows it. The job preempts a long one, and waits only for one that seems to leave it time.
+- `restore-adds-input-to-stage` and `webhook-misses-replaced-state` were in the manual, and had neither an entry nor a test.
