@@ -17,7 +17,7 @@ eviction workload, 252. With the exemptions, none of those 1,200 failed.
 | An owner that reclaims power explains a restart | Narrowed to a job with a lease on the owner's cell. An owner that only finished had counted too. |
 | A blocked stage that has ended may be discarded | Narrowed to a stage whose producer was fenced or has failed. |
 | Two fixed tests replaced the search for known issues | Approved: the search would now fail by chance. But the quick sets tolerated any number of violations of the rank and save rules, so neither could fail there. They now tolerate one seed. |
-| `lower-rank-blocks-critical-task` lists fewer causes | Approved. One has a passing test, one is now the manual's rule for overruns, and no seed below broke the rank rule. The other two have no test of their own. |
+| `lower-rank-blocks-critical-task` lists fewer causes | Partly undone. In seed 501842 the victim was still saving when the window began, so the entry names that cause again. Of the others, one has a passing test, one is now the manual's rule for overruns, and one was not seen and has no test. |
 | A slow link releases its queue when the fault ends | Approved. The repair already emptied the queue, while messages in it kept their delay. It changes a fault, and no rule. |
 
 The planner's author asked for three more exemptions. Each was granted only for the task that the job's eviction names.
@@ -28,7 +28,9 @@ The planner's author asked for three more exemptions. Each was granted only for 
 | 1001248 | That task runs, forbids suspension, and started earlier, so it cannot wait. |
 | 4004181 | That task's window has yet to begin. It still explains only one restart. |
 
-SWEEPS
+With the final rules, at 21ba3667 and from seed 500001 on, 1,000 seeds of the fleet workload and 500 of the eviction workload passed. Of 3,000 of the
+contention workload, 7 failed, and each of them also does under the loose rules: 3 for a lost save, 2 for rank, and 2 (500414 and 502651) because
+the transaction after an eviction started no task. The last two were not diagnosed. In seed 3192, which fails alike, the start came two transactions later.
 
 Still loose, and older than these changes: any competing reservation excuses the lost save of an overrun, although the manual lets a lease delay a start by its save time.
 
@@ -54,7 +56,8 @@ Still loose, and older than these changes: any competing reservation excuses the
 | "did not exit" is no failure | Too loose: only a program can overrun. |
 | An "optional" canary need not succeed | Too loose: it could also fail. |
 
-AUDIT
+The audit's author narrowed the last four, and planted violations for the epochs and the lease. The reviewer read that change, and approved it.
+It also closes a hole that the review found: a stage passed `check_stage_starts` if its dependency had never exited.
 
 ## Replaced tests
 
@@ -67,7 +70,7 @@ AUDIT
 | A job that outlasts its prediction keeps its rank | Weaker: only the end was checked. It now checks every second. The other prediction tests follow [a decided change](usage-profiles.md). |
 | A drain keeps its grace period through a short cut (7bad217c) | As strict. An expected failure became a test. |
 
-Between a41727b4 and 58b60ea1, 76 test names disappeared. They were compared with their commits' new tests by name, and only seven were read.
+Between a41727b4 and 58b60ea1, 76 test names disappeared. They were compared with their commits' new tests by name, and only six were read.
 33 left with the support for mixed versions, and most others with the quota coordinator, the tenure of publishers and the old overruns.
 One replacement is weaker: jobs that overrun on one quota could not stop each other in turn, and now may, for four instances each (25311a46). That follows from planning an evicted overrun for twice its run time.
 
