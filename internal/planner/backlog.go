@@ -275,7 +275,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.prefetchDueWaiters(now)
 		}
 		w := p.backlog.deadlineTimers.first.waiter
-		if w.reservedCell != nil && p.replaceBlockedWindow(now, p.state.Task(w.id)) {
+		if w.reservedCell != nil && p.replaceBlockedWindow(now, p.state.Task(w.id), p.isWindowBlocked) {
 			continue
 		}
 		task := lifecycle.CopyTask(p.state.Task(w.id))
@@ -283,6 +283,8 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.releaseVictims(now, task)
 		}
 		switch {
+		case ledger.HasAdvanceReservation(task) && p.replaceBlockedWindow(now, p.state.Task(w.id), p.isWindowStillOccupied):
+			continue
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
 			p.setDeadlineTimer(w, now+vacancyPollInterval)
 			continue
@@ -434,7 +436,7 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
 	p.committer.AddCost(1)
 	switch {
-	case w.reservedCell != nil && p.replaceBlockedWindow(now, old):
+	case w.reservedCell != nil && p.replaceBlockedWindow(now, old, p.isWindowBlocked):
 	case w.reservedCell != nil && now < old.Spec.EarliestStart:
 		p.scheduleWindowRetry(now, w, old)
 	case w.reservedCell != nil:

@@ -40,9 +40,19 @@ func (p *Planner) isWindowBlocked(now int64, task *ledgerpb.Task) bool {
 	return shortfall.IsFound()
 }
 
-// replaceBlockedWindow gives old, a critical task whose window is blocked, another reservation if it can, and reports whether it has.
-func (p *Planner) replaceBlockedWindow(now int64, old *ledgerpb.Task) bool {
-	if old.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !p.isWindowBlocked(now, old) {
+// isWindowStillOccupied reports whether the task has waited for the footprint of its due window for half of the slack that this left it.
+// The timeline does not show an instance that has outlasted its reservation, and has yet to report that.
+func (p *Planner) isWindowStillOccupied(now int64, task *ledgerpb.Task) bool {
+	if now+vacancyPollInterval < (task.Reservation[0].Start+lifecycle.ComputeLatestStart(task))/2 {
+		return false
+	}
+	_, isOccupied := p.checkVacancy(now, task)
+	return isOccupied
+}
+
+// replaceBlockedWindow gives old, if it is a critical task for whose window isBlocked holds, another reservation if it can, and reports whether it has.
+func (p *Planner) replaceBlockedWindow(now int64, old *ledgerpb.Task, isBlocked func(int64, *ledgerpb.Task) bool) bool {
+	if old.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !isBlocked(now, old) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -1,11 +1,8 @@
 package planner
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -41,11 +38,7 @@ func TestEvictedJobSavesAlthoughTheOtherCellsAreDraining(t *testing.T) {
 	s.setDraining("p1-c0", true)
 	s.setDraining("p2-c0", true)
 	s.advance(23 * second)
-	var violation error
-	if s.tasks["job"].Move == nil {
-		violation = errors.New("the job has no move 2 s before its eviction, expected a save")
-	}
-	require.ExpectedFailure(t, "eviction-omits-save", violation)
+	s.expectSave("job")
 }
 
 func TestCriticalWindowWithoutSlackEvictsAJobThatHasYetToReportItsOverrun(t *testing.T) {
@@ -55,9 +48,5 @@ func TestCriticalWindowWithoutSlackEvictsAJobThatHasYetToReportItsOverrun(t *tes
 	s.submit("window", 100, 10*second, 62*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+51*second))
 	s.expectReservedWindow("window", true)
 	s.advance(55 * second)
-	var violation error
-	if status := s.tasks["window"].Status; status != pb.Status_STATUS_STARTED {
-		violation = fmt.Errorf("status = %v, expected the critical task to have started", status)
-	}
-	require.ExpectedFailure(t, "lower-rank-blocks-critical-task", violation)
+	s.expectFirstInstanceRunning("window")
 }

@@ -91,8 +91,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.
 		return nil, false
 	}
 	var displaced []*ledgerpb.Task
-	demand := p.newCellDemand(now, task, cell)
-	profile, found := p.fitProfile(now, task, cell, &demand)
+	profile, found := p.fitAfterSaves(now, task, cell, p.newCellDemand(now, task, cell))
 	if !found && level == preemption.LevelNone {
 		return nil, false
 	}
@@ -183,7 +182,7 @@ func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool
 	}
 	demand := p.newCellDemand(now, task, cell)
 	demand.Start, demand.LatestStart = now+transferTime, now+transferTime
-	profile, found := p.fitProfile(now, task, cell, &demand)
+	profile, found := p.fitAfterSaves(now, task, cell, demand)
 	return found && p.confirmMove(now, task, transferTime) &&
 		p.migrations.StartMove(now, task, lifecycle.Placement{Cell: cell.Cell, Profile: lifecycle.ToSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
-	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -273,7 +272,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 		return false
 	}
 	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
-	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || preemption.FindSaveEnd(p, now, old, p.listVictims(now, old, cell.Cell, profile, nil)) != 0) {
+	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || p.findLeaseSaveEnd(now, old, cell, profile) != 0) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -54,4 +55,62 @@ func TestLateWindowThatWouldOverlapTheNextEvictsNoJob(t *testing.T) {
 	s.state.RestoreTimelines(s.now)
 	s.planner.releaseVictims(windowStart, booking)
 	expectEqual(t, "transactions for a punctual start", len(s.planner.TakeChanges()), 1)
+}
+
+func TestWindowEvictsNoJobForTheMemoryOfACellThatOnlyStoresItsCopy(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 3*second, hour, mayOverrun, withMemory(cellMemory), onPlatform("p0"))
+	windowStart := s.now + minute
+	s.submit("booking", 100, 10*second, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(windowStart))
+	elsewhere := s.submit("elsewhere", 100, 10*second, hour, asProgramWithState(1<<20), withMemory(cellMemory), onPlatform("p1"), startingAt(windowStart))
+	s.advanceEndless("job", 50*second)
+
+	s.planner.releaseVictims(windowStart, elsewhere)
+
+	expectEqual(t, "whether the cell stores a copy", slices.Contains(elsewhere.StorageCells, "p0-c0"), true)
+	expectEqual(t, "transactions", len(s.planner.TakeChanges()), 0)
+}
+
+func TestWindowOfATaskThatIsBeingCancelledEvictsNoJob(t *testing.T) {
+	s, windowStart := newScheduledEviction(t)
+	s.advance(windowStart - 200 - s.now)
+	s.tryCommand(newCancelTasksCommand(1, &pb.Cancellation{Tenant: "other"}))
+	s.now += 150
+
+	s.planner.serveDeadlineTimers(s.now)
+	s.settle()
+
+	s.expectStatus("other/booking", pb.Status_STATUS_CANCELLED)
+	expectEqual(t, "epoch of the job", s.tasks["job"].Epoch, 1)
+}
+
+func TestTaskThatIsBeingCancelledPreemptsNoJob(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("overrun", 200, second, hour, mayOverrun)
+	s.advanceEndless("overrun", 5*second)
+	s.submit("job", 1500, 10*minute, hour, asBatch)
+	s.setPolicy(&pb.Policy{AdmissionPaused: true})
+	s.submit("other/critical", 1800, minute, 2*minute, asCritical)
+	s.tryCommand(newCancelTasksCommand(1, &pb.Cancellation{Tenant: "other"}))
+	s.tryCommand(&pb.Command{Kind: &pb.Command_SetPolicy{SetPolicy: &pb.Policy{}}})
+
+	s.planner.RetryTask(s.now, s.tasks["other/critical"].Id)
+	s.collectChanges()
+
+	s.expectStatus("other/critical", pb.Status_STATUS_CANCELLED)
+	s.expectFirstInstanceRunning("job")
+	s.expectFirstInstanceRunning("overrun")
+}
+
+func TestSuspendedJobTakesNoLeaseThatAWindowWouldEnd(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 300, 5*minute, 9*minute, asBatch, withMemory(cellMemory))
+	s.submit("window", 1, minute, hour, withMemory(cellMemory), startingAt(s.now+5*minute+second))
+	s.submit("other/owner", 1700, 10*minute, 10*minute+5*second, asCritical)
+	s.advance(minute)
+	expectEqual(t, "power of the dropped job", s.sumPower("job"), 0)
+
+	s.reportNeed("other/owner", 600)
+
+	expectEqual(t, "scheduled eviction", ledger.HasScheduledEviction(s.tasks["job"]), false)
 }

@@ -1,11 +1,9 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestBlockedWindowPreemptsOnlyTheJobThatItEvicts(t *testing.T) {
@@ -24,13 +22,23 @@ func TestBlockedWindowPreemptsOnlyTheJobThatItEvicts(t *testing.T) {
 
 	s.expectFirstInstanceRunning("window")
 	s.expectFirstInstanceRunning("small")
-	var violation error
 	for _, change := range s.changes {
 		for _, task := range change.Transaction.Tasks {
 			if task.RequestId == "small" && task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED {
-				violation = fmt.Errorf("decision = {%v}, expected no preemption of a job that fits beside the window", task.Decision)
+				t.Errorf("decision = {%v}, expected no preemption of a job that fits beside the window", task.Decision)
 			}
 		}
 	}
-	require.ExpectedFailure(t, "blocked-window-preempts-needlessly", violation)
+}
+
+func TestCriticalTaskEvictsNoLowerRankThatAHigherVictimMakesUnnecessary(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("large", 100, 10*minute, hour, withMemory(cellMemory/10*6))
+	s.submit("small", 100, 10*minute, hour, asBatch, withMemory(cellMemory/10))
+
+	s.submit("other/critical", 100, minute, minute+5*second, asCritical, withMemory(cellMemory/10*6))
+	s.advance(5 * second)
+
+	s.expectFirstInstanceRunning("other/critical")
+	s.expectFirstInstanceRunning("small")
 }

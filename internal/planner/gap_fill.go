@@ -110,25 +110,11 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 	}
 }
 
-// recallPeriod is the milliseconds in which a task is recalled at most once. Its next placement may not cover it either.
-const recallPeriod = 5_000
-
-// recentRecalls holds the tasks that were recalled in the period that lasts until end.
-type recentRecalls struct {
-	ids ledger.IDSet
-	end int64
-}
-
 // recallDispatch returns old to the backlog if its job has not begun, and so has nothing to move. It reports whether it did.
+// No placement covers an overrun, so one with a lease stays.
 func (p *Planner) recallDispatch(now int64, old *ledgerpb.Task) bool {
-	if now >= p.recalls.end {
-		p.recalls = recentRecalls{end: now + recallPeriod}
-	}
-	if !ledger.AwaitsStart(old, now) || p.recalls.ids.Contains(old.Id) {
-		return false
-	}
-	p.recalls.ids.Add(old.Id)
-	return p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
+	hasLease := old.Lease != nil && lifecycle.GetReservationEnd(old) > now
+	return ledger.AwaitsStart(old, now) && !hasLease && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
 }
 
 // canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint at once.

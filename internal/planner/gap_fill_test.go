@@ -131,20 +131,40 @@ func TestDrainKeepsAJobThatBackfillHasEndedBeforeItsStart(t *testing.T) {
 	expectEqual(t, "epoch", s.tasks["job3"].Epoch, task.Epoch)
 }
 
-func TestTaskIsRecalledOnceInAPeriod(t *testing.T) {
-	s := newShardBeforeGap(t)
-	start := s.now + 50*second
-	s.submit("task", 500, 10*second, 70*second, startingAt(start))
-	waitForDispatch := func() {
-		for !ledger.AwaitsStart(s.tasks["task"], s.now) {
-			if s.advance(100); s.now >= start {
-				t.Fatalf("task = %v, expected a dispatch", s.tasks["task"])
+func TestOverdueWindowIsNotDispatchedIntoTheMemoryOfTheNext(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	overdue := s.submit("overdue", 100, 10*second, hour, withMemory(cellMemory), startingAt(s.now+12*second))
+	s.submit("next", 100, 10*second, hour, withMemory(cellMemory), startingAt(overdue.Reservation[0].End))
+	s.advance(11 * second)
+	s.now += 6 * second
+	plan := &pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 2*second}, {Start: s.now + 2*minute, BitsPerSecond: 1e9}}}
+	s.tryCommand(&pb.Command{Kind: &pb.Command_PutSettings{PutSettings: &pb.SettingsCommand{Settings: []*pb.Setting{ledger.NewLinkPlanSetting(plan)}}}})
+
+	s.planner.dispatchCellTasks(s.now, s.planner.fleet.cells.Get("p0-c0"))
+	s.collectChanges()
+
+	s.expectStatus("overdue", pb.Status_STATUS_PENDING)
+}
+
+func TestDispatchedOverrunKeepsALeaseThatEndsBeforeItsDeadline(t *testing.T) {
+	for name, option := range map[string]specOption{"suspendable": asProgram, "no suspension": withoutSuspension} {
+		t.Run(name, func(t *testing.T) {
+			s := newShardBeforeGap(t)
+			s.submit("overrun", 1000, second, hour, mayOverrun, option)
+			s.advanceEndless("overrun", 3*second)
+			s.saveProgress("overrun")
+			s.submit("first", 1800, 30*second, 33*second, asCritical)
+			if task := s.tasks["overrun"]; ledger.IsStarted(task) {
+				s.execute(newExitCommand(task, &pb.ExitReport{Interrupted: true}))
 			}
-		}
-	}
-	for index, expected := range []bool{true, false} {
-		waitForDispatch()
-		expectEqual(t, fmt.Sprint("recall ", index), s.planner.recallDispatch(s.now, s.tasks["task"]), expected)
-		s.collectChanges()
+			s.submit("second", 1800, 30*second, 2*minute, asCritical, startingAt(s.now+80*second))
+
+			s.advance(16 * second)
+
+			task := s.tasks["overrun"]
+			expectEqual(t, "whether the job awaits its start", ledger.AwaitsStart(task, s.now), true)
+			expectEqual(t, "end of the lease", lifecycle.GetReservationEnd(task), s.tasks["second"].Reservation[0].Start)
+			expectEqual(t, "whether it has been recalled", task.FencedInstance.GetEpoch() > 1, false)
+		})
 	}
 }

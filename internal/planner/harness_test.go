@@ -147,6 +147,17 @@ func (s *testShard) newHandoffCommand(task *pb.Task) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Checkpoint{Checkpoint: report}}}}
 }
 
+// saveProgress commits a checkpoint without data at the work that the job has done.
+func (s *testShard) saveProgress(requestID string) {
+	s.Helper()
+	task := s.tasks[requestID]
+	report := &pb.CheckpointReport{
+		Instance:   &pb.Instance{TaskId: task.Id, Epoch: task.Epoch},
+		Checkpoint: &pb.Checkpoint{Content: &pb.Content{Epoch: task.Epoch, Sequence: s.state.Sequence()}, WorkDone: ledger.EstimateWorkDone(task, s.now)},
+	}
+	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Checkpoint{Checkpoint: report}}}})
+}
+
 func (s *testShard) register(cell string, agent *pb.Agent) {
 	s.Helper()
 	s.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{Cell: cell, Platform: getPlatformName(cell), Agent: agent}}})

@@ -48,7 +48,7 @@ func (p *Planner) reconcileTransaction(transaction *ledgerpb.Transaction) {
 
 // countLease observes that task is added or removed, as sign is 1 or -1.
 func (t *tenant) countLease(task *ledgerpb.Task, sign int64) {
-	if t.quotaHolders == nil || task.Lease == nil && !ledger.HasAdvanceReservation(task) {
+	if t.quotaHolders == nil || task.Lease == nil && !hasLaterStart(task) {
 		return
 	}
 	ids := &t.windowIDs
@@ -66,6 +66,22 @@ func (t *tenant) countLease(task *ledgerpb.Task, sign int64) {
 	} else {
 		ids.Remove(task.Id)
 	}
+}
+
+// hasLaterStart reports whether the task's job draws nothing before the first segment of its reservation. A dispatched one may be backfilled earlier.
+func hasLaterStart(task *ledgerpb.Task) bool {
+	return ledger.HasAdvanceReservation(task) || len(task.Reservation) > 0 && task.Reservation[0].Start > task.WorkTime && task.Move == nil && task.Dispatch == nil
+}
+
+// findQuotaStart returns from when on task, which may be nil, uses the power quota that it holds, or Never if it holds none.
+func findQuotaStart(now int64, task *ledgerpb.Task) int64 {
+	switch {
+	case ledger.GetReservedQuota(task)[ledger.QuotaPower] == 0:
+		return Never
+	case hasLaterStart(task):
+		return max(now, task.Reservation[0].Start)
+	}
+	return now
 }
 
 // leasesQuota reports whether the task uses power quota that it does not hold.
@@ -106,7 +122,7 @@ func (p *Planner) limitLeasesToQuotas(transaction *ledgerpb.Transaction) {
 }
 
 // listQuotaExpiries yields each lease of owner that outlasts the unused power quota after transaction, and when it must end.
-// A window leaves its quota unused until it begins.
+// A reservation leaves its quota unused until it begins.
 func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *tenant) iter.Seq2[*ledgerpb.Task, int64] {
 	return func(yield func(*ledgerpb.Task, int64) bool) {
 		if owner.quota.Total[ledger.QuotaPower] == ledger.UnlimitedQuota {
@@ -115,9 +131,12 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 		now, heldPower := transaction.Time, owner.quota.GetHeld()[ledger.QuotaPower]
 		var tasks []*ledgerpb.Task
 		var revisedIDs ledger.IDSet
+		takesQuota := false
 		for _, task := range transaction.Tasks {
 			if task.Tenant == owner.name {
-				heldPower += ledger.GetReservedQuota(task)[ledger.QuotaPower] - ledger.GetReservedQuota(p.state.Task(task.Id))[ledger.QuotaPower]
+				old := p.state.Task(task.Id)
+				heldPower += ledger.GetReservedQuota(task)[ledger.QuotaPower] - ledger.GetReservedQuota(old)[ledger.QuotaPower]
+				takesQuota = takesQuota || findQuotaStart(now, task) < findQuotaStart(now, old)
 				tasks = append(tasks, task)
 				revisedIDs.Add(task.Id)
 			}
@@ -130,17 +149,19 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 		budget := timeline.New()
 		budget.Add(now, Never, timeline.Load{Power: heldPower - owner.getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)})
 		for _, task := range tasks {
-			if ledger.HasAdvanceReservation(task) {
-				budget.Remove(now, task.Reservation[0].Start, timeline.Load{Power: task.Spec.Power})
+			if start := findQuotaStart(now, task); start != Never {
+				budget.Remove(now, start, timeline.Load{Power: task.Spec.Power})
 			}
 		}
 		tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return !leasesQuota(task) })
 		slices.SortFunc(tasks, preemption.CompareOccupants)
 		for _, task := range tasks {
 			use := timeline.Grant{Start: now, End: lifecycle.GetReservationEnd(task), Load: timeline.Load{Power: task.Spec.Power}}
-			// A save that a lower share has caused continues, unless another task takes the quota.
-			isSaving := task.Move != nil && heldPower <= owner.quota.GetHeld()[ledger.QuotaPower]
-			if _, time := budget.FindShortfall(use); time < use.End && !isSaving {
+			_, time := budget.FindShortfall(use)
+			if old := p.state.Task(task.Id); !takesQuota && isSaveDue(now, old) {
+				time = max(time, lifecycle.GetReservationEnd(old))
+			}
+			if time < use.End {
 				if use.End = time; !yield(task, time) {
 					return
 				}
@@ -148,6 +169,13 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 			budget.AddGrant(use)
 		}
 	}
+}
+
+// isSaveDue reports whether task, which may be nil, needs its present profile for a save, if it cannot have a lease beyond that.
+// A lower quota or share does not take that profile, unless another task then uses the quota.
+func isSaveDue(now int64, task *ledgerpb.Task) bool {
+	signalAt := task.GetEviction().GetSignalAt()
+	return ledger.IsStarted(task) && (task.Move != nil || signalAt != 0 && signalAt <= now || task.Lease == nil && getStopReserve(task.Spec) > 0)
 }
 
 // reviewLeases follows a change of the quota or the usage of owner. It takes what its leases have in excess, and renews the others.

@@ -76,7 +76,19 @@ func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellE
 		return nil, false
 	}
 	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))
-	return profile, !isOccupied
+	return profile, !isOccupied && p.keepsFootprint(now, task, cell, profile)
+}
+
+// keepsFootprint reports whether the windows on cell leave a new lease of the task its footprint until profile ends.
+func (p *Planner) keepsFootprint(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) bool {
+	if cell.TaskCount() == cell.JobCount && cell.StorageReservationCount() == 0 {
+		return true
+	}
+	borrower := lifecycle.CopyTask(task)
+	borrower.Status, borrower.Phase, borrower.Cell, borrower.Eviction, borrower.StorageCells = ledgerpb.Status_STATUS_STARTED, ledger.PhaseActive, cell.name, nil, nil
+	borrower.Reservation = lifecycle.ToSegments(profile)
+	convertToLease(now, borrower)
+	return preemption.FindFootprintEnd(p.state, cell.Cell, now, borrower) >= getEnd(profile)
 }
 
 // nominateLease proposes a lease for a pending task that no cell can reserve for now. Its cell is nil if there is none.
@@ -211,8 +223,10 @@ func (p *Planner) resumeOnLease(now int64, old *ledgerpb.Task) {
 		return
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
-	lifecycle.DecideTask(now, task, lifecycle.FindShortfall(&cell.Timeline, now, old))
-	_ = p.committer.CommitTasks(now, task)
+	if p.keepsFootprint(now, old, cell, profile) {
+		lifecycle.DecideTask(now, task, lifecycle.FindShortfall(&cell.Timeline, now, old))
+		_ = p.committer.CommitTasks(now, task)
+	}
 }
 
 // predictNeededPower returns the Task.NeededPower of a job that starts out of contact, whose agent cannot report it in time. That is its

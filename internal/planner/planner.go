@@ -41,7 +41,6 @@ const Never = timeline.Forever
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
 	stages        stageIndex
-	recalls       recentRecalls
 	state         *ledger.State
 	committer     *commit.Committer
 	replicas      *replication.Manager
@@ -159,10 +158,10 @@ func (p *Planner) Observe(change *ledger.Change) {
 
 // completeTransaction adds the records that the transaction's tasks imply.
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
+	p.cancellations.CompleteTransaction(transaction)
 	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)
 	p.followProducers(transaction)
-	p.cancellations.CompleteTransaction(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	gaps.CompleteTransaction(p.state, transaction)
 	p.grantEpochs(transaction)

@@ -122,3 +122,20 @@ func TestExtensionsStayWithinTheEnergyQuota(t *testing.T) {
 	}
 	s.expectFirstInstanceRunning("endless")
 }
+
+func TestRequeuedTaskEvictsNoJobOfItsRank(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.submit("requeued", 100, 10*minute, hour, withMemory(cellMemory*3/5), onPlatform("p0"))
+	s.advance(9 * minute)
+	s.saveProgress("requeued")
+	s.execute(newExitCommand(s.tasks["requeued"], &pb.ExitReport{ExitCode: 1, WorkDone: 100 * watt * 9 * minute}))
+	s.submit("job", 100, 10*minute, hour, withMemory(cellMemory*3/5), onPlatform("p0"))
+	s.submitMany("other/large", 2, 1500, 10*minute, hour)
+	s.advance(second)
+
+	requeue := newRequeueCommand("requeued", &pb.Amendment{Deadline: s.now + 2*minute})
+	expectEqual(t, "refusal", s.tryWithFinished(requeue).Refusal, pb.Refusal_REFUSAL_NONE)
+	s.advance(2 * minute)
+
+	s.expectFirstInstanceRunning("job")
+}

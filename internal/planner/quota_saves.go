@@ -69,7 +69,7 @@ func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
 	if task.Move != nil {
 		return now < task.Move.StartedAt+p.estimateSaveTime(task)
 	}
-	return preemption.IsWorthSaving(now, task) && lifecycle.IsConnected(p.state, task.Cell) && now >= p.migrations.GetRetryTime(task.Id)
+	return preemption.CanSave(now, task) && lifecycle.IsConnected(p.state, task.Cell)
 }
 
 // startQuotaSaves begins those saves of plan that have not begun, and reports whether any is in progress.

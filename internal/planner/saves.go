@@ -78,10 +78,27 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	return plan
 }
 
+// findLeaseSaveEnd is preemption.FindSaveEnd for the leases that profile, a fit for task on cell, ends.
+func (p *Planner) findLeaseSaveEnd(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) int64 {
+	if p.revocableCount == 0 {
+		return 0
+	}
+	return preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
+}
+
+// fitAfterSaves is fitProfile, followed by delayProfileForSaves.
+func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand) ([]timeline.Grant, bool) {
+	profile, found := p.fitProfile(now, task, cell, &demand)
+	if found {
+		profile = p.delayProfileForSaves(now, task, cell, demand, profile)
+	}
+	return profile, found
+}
+
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
-	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
-	if saveEnd == 0 {
+	saveEnd := p.findLeaseSaveEnd(now, task, cell, profile)
+	if saveEnd == 0 || task.Spec.ForbidSuspension && ledger.IsStarted(task) && task.Cell == cell.name {
 		return profile
 	}
 	profile = slices.Clone(profile)
@@ -104,7 +121,8 @@ func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target life
 	if preemption.FindSaveEnd(p, now, task, victims) == 0 {
 		return false
 	}
-	delay := p.estimateSaveTime(task) + preemption.CaptureTime + lifecycle.RejectionMargin
+	// The profile may already wait for those saves, and a part of their time is better than none.
+	delay := max(0, now+p.estimateSaveTime(task)+preemption.MinSaveDelay+preemption.ReservedSlack-profile[0].Start)
 	for _, grant := range profile {
 		for _, step := range target.Cell.Timeline.Steps(grant.Start + delay) {
 			if step.Start < grant.End+delay && !grant.Load.FitsIn(step.Limit) {
@@ -146,7 +164,7 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	}
 	demand := p.newCellDemand(now, task, cell)
 	demand.End, demand.Work = task.Spec.Deadline, min(demand.Work, computeWork(task.Spec, releaseAt-now))
-	profile, found := p.fitProfile(now, task, cell, &demand)
+	profile, found := p.fitAfterSaves(now, task, cell, demand)
 	if !found || profile[0].Start >= releaseAt || profile[0].Start > now && ledger.FindSegment(task.Reservation, now) != nil {
 		return false
 	}

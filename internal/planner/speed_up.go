@@ -118,7 +118,10 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 	} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
 		return false
 	}
-	profile, found := p.fitProfile(now, old, cell, &demand)
+	profile, found := p.fitAfterSaves(now, old, cell, demand)
+	if found && isCovered && p.findLeaseSaveEnd(now, old, cell, profile) != 0 {
+		return false
+	}
 	if !found && (isCovered || old.Move != nil || preemption.GetReleaseTime(old) == Never) {
 		return false
 	}

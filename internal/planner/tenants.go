@@ -36,7 +36,7 @@ type tenant struct {
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *demotedWaiters
 	isUnderShare bool
-	// lesseeIDs and windowIDs hold the tasks with a lease and with an advance reservation, and
+	// lesseeIDs and windowIDs hold the tasks with a lease and with a reservation that begins later, and
 	// leasedPower sums those for which leasesQuota holds. All are empty without a hard quota.
 	lesseeIDs, windowIDs ledger.IDSet
 	leasedPower          int64

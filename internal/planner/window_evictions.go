@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // releaseVictims commits the evictions that are due at the start of the task's advance reservation, if the task can then start.
@@ -21,7 +22,7 @@ func (p *Planner) releaseVictims(now int64, task *ledgerpb.Task) {
 		victim.Phase = ledger.ComputePhase(victim)
 		transaction.Tasks = append(transaction.Tasks, victim)
 	}
-	if len(transaction.Tasks) == 0 {
+	if len(transaction.Tasks) == 0 || p.cancellations.CoversTask(task) {
 		return
 	}
 	isBlocked := false
@@ -42,9 +43,13 @@ func (p *Planner) listDueVictims(now int64, task *ledgerpb.Task) iter.Seq[*ledge
 			if cell == nil || !cell.HasRevocableInstances() || index > 0 && name == task.Cell {
 				continue
 			}
+			footprint := p.computeFootprint(task, p.fleet.cells.Get(name))
+			if index > 0 {
+				footprint = timeline.NewLoad(timeline.Storage, footprint.Get(timeline.Storage))
+			}
 			for old := range cell.StartedTasks {
 				isDue := old.Cell == name && preemption.GetReleaseTime(old) <= max(now, task.Reservation[0].Start)
-				if isDue && (old.Eviction.BeneficiaryId == task.Id || !p.computeFootprint(task, p.fleet.cells.Get(name)).FitsIn(cell.GetVacancy())) && !yield(old) {
+				if isDue && (old.Eviction.BeneficiaryId == task.Id || !footprint.FitsIn(cell.GetVacancy())) && !yield(old) {
 					return
 				}
 			}

@@ -14,11 +14,7 @@ import (
 )
 
 // knownIssueRules has the start of the violation that each open bug causes.
-var knownIssueRules = map[string]string{
-	"eviction-omits-save":                "save time:",
-	"lower-rank-blocks-critical-task":    "rank:",
-	"blocked-window-preempts-needlessly": "renewed window:",
-}
+var knownIssueRules = map[string]string{"eviction-omits-save": "save time:"}
 
 func violatesRule(err error, rule string) bool {
 	return err != nil && strings.Contains(err.Error(), "s: "+rule)

@@ -156,8 +156,13 @@ func (s *sweep) coversTask(task *ledgerpb.Task) bool {
 		(record.Group == "" || record.Group == task.Spec.Pipeline.GetGroup())
 }
 
-// CompleteTransaction cancels each covered task that the transaction would start or reject, and counts the cancelled ones.
-// Every placement passes here, so none needs to know of cancellations.
+// CoversTask reports whether an unfinished cancellation will cancel the task.
+func (m *Manager) CoversTask(task *ledgerpb.Task) bool {
+	return slices.ContainsFunc(m.byTenant[task.Tenant], func(s *sweep) bool { return s.coversTask(task) })
+}
+
+// CompleteTransaction cancels each covered task that the transaction would place or reject, and counts the cancelled ones.
+// Every placement passes here, so none needs to know of cancellations. It precedes the other completions, which follow from the placement.
 func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	if len(m.byTenant) == 0 {
 		return
@@ -188,10 +193,11 @@ func (m *Manager) enforceCancellation(transaction *ledgerpb.Transaction, task *l
 		return true
 	}
 	old := m.state.Task(task.Id)
-	if old == nil || ledger.IsStarted(old) || !ledger.IsStarted(task) && task.Status != ledgerpb.Status_STATUS_REJECTED {
+	isPlaced := ledger.IsStarted(task) || len(task.Reservation) > 0
+	if old == nil || ledger.IsStarted(old) || !isPlaced && task.Status != ledgerpb.Status_STATUS_REJECTED {
 		return false
 	}
-	if ledger.IsStarted(task) && task == transaction.Tasks[len(transaction.Tasks)-1] && len(transaction.Cells)+len(transaction.Objects) == 0 {
+	if isPlaced && task == transaction.Tasks[len(transaction.Tasks)-1] && len(transaction.Cells)+len(transaction.Objects) == 0 {
 		// The tasks before it would have yielded to it.
 		transaction.Tasks = transaction.Tasks[len(transaction.Tasks)-1:]
 	}

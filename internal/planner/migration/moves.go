@@ -120,6 +120,10 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 	if !mayShorten || task.Recovery.GetLocalInterval() == 0 {
 		task.Move.Chain = m.chooseFullChain(now, object, task)
 	}
+	if !mayShorten && task.Move.Target == "" && task.Eviction != nil {
+		// The instance ends in any case, so a recovery point on its own cell is better than no save.
+		receiver, mayShorten = task.Cell, m.replicas.HasStorageForPoints(task, task.Cell)
+	}
 	if mayShorten && len(task.Move.Chain) == 0 {
 		task.Move.Chain = []string{receiver}
 		m.replicas.GrowForPoints(object, task)

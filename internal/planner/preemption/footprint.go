@@ -48,34 +48,24 @@ func (c *Plan) getOccupation(candidate *candidateTask) timeline.Grant {
 }
 
 // evictCandidates evicts candidates until the plan has capacity for occupation, both on its
-// timeline and at present, and reports whether it has.
+// timeline and at present, and reports whether it has. A victim that the later ones make unnecessary stays.
 func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) bool {
 	immediateFootprint, vacancy := lifecycle.GetImmediateFootprint(c.now, task, c.Cell, occupation), c.Cell.GetAdmissibleFootprint()
 	if c.MayAwaitSlot && !lifecycle.IsImmediate(c.now, occupation.Start) {
 		vacancy.Add(timeline.Slots, ledger.MaxSlotWaiters)
 	}
 	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Get(timeline.Slots) <= vacancy.Get(timeline.Slots)
-	for {
+	findShortfall := func() (timeline.Shortfall, func(*candidateTask) timeline.Load) {
 		shortfall, time := c.budget.FindShortfall(occupation)
-		getRelief := func(candidate *candidateTask) timeline.Load {
-			if held := c.getOccupation(candidate); held.Start <= time && time < held.End {
-				return held.Load
-			}
-			return timeline.Load{}
+		if shortfall.IsFound() {
+			return shortfall, func(candidate *candidateTask) timeline.Load { return c.getReliefAt(candidate, time) }
 		}
-		if !shortfall.IsFound() {
-			shortfall, getRelief = immediateFootprint.FindShortfall(vacancy), c.getImmediateRelief
-		}
-		if !shortfall.IsFound() && occupation.Load.Get(timeline.Devices) > 0 {
+		if shortfall = immediateFootprint.FindShortfall(vacancy); !shortfall.IsFound() && occupation.Load.Get(timeline.Devices) > 0 {
 			shortfall = c.findDeviceShortfall(task, occupation)
 		}
-		if !shortfall.IsFound() {
-			return true
-		}
-		victim := c.chooseEvictionVictim(shortfall, getRelief)
-		if victim == nil {
-			return false
-		}
+		return shortfall, c.getImmediateRelief
+	}
+	evictVictim := func(victim *candidateTask, shortfall timeline.Shortfall) {
 		vacancy = vacancy.Plus(c.getImmediateRelief(victim))
 		var profile []timeline.Grant
 		if victim.isEvictionScheduled = canSchedule && victim.isRunning; victim.isEvictionScheduled {
@@ -85,6 +75,32 @@ func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) b
 		c.budget.RemoveGrant(c.getOccupation(victim))
 		victim.eviction = &shortfall
 	}
+	var victims []*candidateTask
+	for shortfall, getRelief := findShortfall(); shortfall.IsFound(); shortfall, getRelief = findShortfall() {
+		victim := c.chooseEvictionVictim(shortfall, getRelief)
+		if victim == nil {
+			return false
+		}
+		evictVictim(victim, shortfall)
+		victims = append(victims, victim)
+	}
+	for index := len(victims) - 2; index >= 0; index-- {
+		victim := victims[index]
+		c.resetCandidate(victim)
+		vacancy = vacancy.Minus(c.getImmediateRelief(victim))
+		if shortfall, _ := findShortfall(); shortfall.IsFound() {
+			evictVictim(victim, shortfall)
+		}
+	}
+	return true
+}
+
+// getReliefAt returns what evicting the candidate frees on the timeline at time.
+func (c *Plan) getReliefAt(candidate *candidateTask, time int64) timeline.Load {
+	if held := c.getOccupation(candidate); held.Start <= time && time < held.End {
+		return held.Load
+	}
+	return timeline.Load{}
 }
 
 // getImmediateRelief returns what evicting the candidate adds to the cell's vacancy.

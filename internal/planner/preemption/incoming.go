@@ -167,7 +167,7 @@ func (candidate *candidateTask) setPermissions(now int64, task *ledgerpb.Task, r
 	case level == LevelNone, level == LevelShare && candidate.rank >= rank:
 	case candidate.isRunning:
 		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
-		hasRunLess := ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
+		hasRunLess := task.StartedAt != 0 && ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
 		candidate.canLoseProfile = canEvict && (isOutranked || candidate.rank != ledger.RankCritical && hasRunLess && outranks(task, rank, candidate))
 		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != ledger.RankCritical && task.StartedAt == 0
 		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minInterruption && !isExempt

@@ -22,7 +22,7 @@ func RequestLease(now int64, task *ledgerpb.Task) {
 		lease.GrantedAt, lease.IsInitial = task.Lease.GrantedAt, task.Lease.IsInitial
 	}
 	start := now
-	if segments := ledger.GetProfile(task); len(segments) > 0 && (lifecycle.IsImmediate(now, segments[0].Start) || task.Spec.ForbidSuspension) {
+	if segments := ledger.GetProfile(task); len(segments) > 0 && (lifecycle.IsImmediate(now, segments[0].Start) || task.Spec.ForbidSuspension || ledger.AwaitsStart(task, now)) {
 		start = max(now, segments[0].Start) // The instance may have yet to begin.
 	}
 	var profile []timeline.Grant
@@ -34,13 +34,56 @@ func RequestLease(now int64, task *ledgerpb.Task) {
 	task.Lease, task.Reservation = lease, nil
 }
 
-// allotPower sets the profile of a leased occupant: one run from now on, with at most the power of its present segments.
-func (r *reconciliation) allotPower(o *occupant) {
+// hasFirmLease reports whether the task has a lease whose end without notice would discard work of its job.
+// A firm lease has no lent power, which its owner can reclaim at once, and yields nothing to another lease.
+func hasFirmLease(task *ledgerpb.Task) bool {
+	return task.Lease != nil && !ledger.IsBorrowing(task) && (task.Spec.ForbidSuspension || ledger.SavesOnStopSignal(task))
+}
+
+// allotFirmPower sets the profiles of the firm leases. Each first keeps what it has in state, and only then gets what it requests.
+func (r *reconciliation) allotFirmPower(state *ledger.State) {
+	var lessees []*occupant
+	for index := range r.occupants {
+		if o := &r.occupants[index]; hasFirmLease(o.task) {
+			r.allotPower(o, ledger.GetProfile(state.Task(o.task.Id)))
+			r.budget.AddProfile(o.profile)
+			lessees = append(lessees, o)
+		}
+	}
+	for _, o := range lessees {
+		r.budget.RemoveProfile(o.profile)
+		r.allotPower(o, o.task.Lease.Segments)
+		r.budget.AddProfile(o.profile)
+	}
+	for _, o := range lessees {
+		r.budget.RemoveProfile(o.profile)
+		r.addLease(o)
+	}
+}
+
+// allotSparePower sets the profiles of the other leases, from the power that is still free or is lent.
+func (r *reconciliation) allotSparePower() {
+	for _, lender := range r.lenders {
+		ledger.AddLeasedLoad(&r.budget, lender, r.cell.Name, 1)
+	}
+	for index := range r.occupants {
+		switch o := &r.occupants[index]; {
+		case ledger.IsBorrowing(o.task):
+			r.allotBorrowedPower(o)
+		case o.task.Lease != nil && !hasFirmLease(o.task):
+			r.allotPower(o, o.task.Lease.Segments)
+			r.addLease(o)
+		}
+	}
+}
+
+// allotPower sets the profile of a leased occupant: one run from now on, with at most the power of segments.
+func (r *reconciliation) allotPower(o *occupant, segments []*ledgerpb.Segment) {
 	task := o.task
+	o.profile, o.powerClaim = nil, Claim{}
 	end := min(o.releaseAt, task.Lease.ExpiresAt)
 	demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
-	defer r.addLease(o)
-	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, task.Lease.Segments, r.now), end) {
+	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, segments, r.now), end) {
 		steps := r.budget.Steps(requested.Start)
 		for index := 0; index < len(steps) && steps[index].Start < requested.End; index++ {
 			grant, free := requested, steps[index].Free()
@@ -48,7 +91,11 @@ func (r *reconciliation) allotPower(o *occupant) {
 			if index+1 < len(steps) {
 				grant.End = min(grant.End, steps[index+1].Start)
 			}
-			if shortfall := ledger.GetNeededLoad(task, grant.Load).FindShortfall(free); shortfall.IsFound() {
+			needed := grant.Load
+			if !hasFirmLease(task) {
+				needed = ledger.GetNeededLoad(task, needed)
+			}
+			if shortfall := needed.FindShortfall(free); shortfall.IsFound() {
 				o.powerClaim = newClaim(r.findPowerCause(grant.Start), 0, shortfall)
 				power := min(grant.Load.Power, free.Power)
 				if demand.Load.Heat > 0 {

@@ -22,6 +22,8 @@ type reconciliation struct {
 	// windows are the advance reservations on the cell, in order of start.
 	windows   []claimant
 	occupants []occupant
+	// lenders are the tasks whose reservation has power that they do not need.
+	lenders []*ledgerpb.Task
 	// devices has the instances without a lease, and then the leases that stay.
 	devices ledger.DeviceTable
 }
@@ -80,9 +82,23 @@ func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledge
 	return victims
 }
 
+// FindFootprintEnd returns until when task, a new record with a lease on cell, would keep its footprint there. It changes nothing.
+func FindFootprintEnd(state *ledger.State, cell *ledger.Cell, now int64, task *ledgerpb.Task) int64 {
+	occupants := allotFootprints(state, cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{task}}).occupants
+	return occupants[slices.IndexFunc(occupants, func(o occupant) bool { return o.task == task })].releaseAt
+}
+
 // allotCell returns the occupants of cell after transaction. Each gets what the reservations and the occupants before it leave.
 func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) []occupant {
-	r := reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy(), devices: make(ledger.DeviceTable, cell.Record.Agent.GetDevices().GetCount())}
+	r := allotFootprints(state, cell, transaction)
+	r.allotFirmPower(state)
+	r.allotSparePower()
+	return r.occupants
+}
+
+// allotFootprints is allotCell without the power of the leases.
+func allotFootprints(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	r := &reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy(), devices: make(ledger.DeviceTable, cell.Record.Agent.GetDevices().GetCount())}
 	r.budget.CopyFrom(&cell.Timeline, r.now)
 	for _, record := range transaction.Cells {
 		if record.Name == cell.Name {
@@ -109,15 +125,9 @@ func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Tra
 	})
 	slices.SortFunc(r.occupants, func(a, b occupant) int { return CompareOccupants(a.task, b.task) })
 	for index := range r.occupants {
-		o := &r.occupants[index]
-		r.allotFootprint(o)
-		if ledger.IsBorrowing(o.task) {
-			r.allotBorrowedPower(o)
-		} else if o.task.Lease != nil {
-			r.allotPower(o)
-		}
+		r.allotFootprint(&r.occupants[index])
 	}
-	return r.occupants
+	return r
 }
 
 // CompareOccupants orders revocable instances by precedence: the higher rank, then one that is not yet leaving, then the earlier lease.
@@ -177,7 +187,7 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 		r.devices.AddTask(task, ledger.GetDeviceMask(task, name))
 	}
 	if ledger.IsLending(task) && r.isPresent(task) && (task.Lease == nil || task.Cell != name) {
-		ledger.AddLeasedLoad(&r.budget, task, name, 1)
+		r.lenders = append(r.lenders, task)
 	}
 	if ledger.IsRevocable(task) && task.Cell == name {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))

@@ -1,7 +1,6 @@
 package preemption
 
 import (
-	"cmp"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -19,8 +18,8 @@ const (
 	MinSaveDelay = 1_000
 	// ReservedSlack is the slack that a task keeps when it waits for a save.
 	ReservedSlack = 2_000
-	// minUnsavedTime is the least run time for whose save a task waits. It keeps a job that has just restarted from delaying that task again.
-	minUnsavedTime = 1_000
+	// minInitialRun is the least run of a restarted instance that still leaves its whole grace period.
+	minInitialRun = 1_000
 	// minPowerWait is the least time for which a task waits until a suspended lease has the power for its stop signal.
 	minPowerWait = 60_000
 	// maxInitialRun bounds how long a restarted instance runs before a save whose time has already come.
@@ -48,12 +47,21 @@ func CanSave(now int64, task *ledgerpb.Task) bool {
 		(ledger.CanSaveAtAnyTime(task) || lifecycle.GetGracePeriod(now, task) > 0)
 }
 
-// IsWorthSaving reports whether another task should wait at now for a save of the task's instance.
-func IsWorthSaving(now int64, task *ledgerpb.Task) bool {
-	if task.Move != nil {
-		return task.Spec.Exec != nil
+// FindSaveStart returns when a save of the task's instance has begun or can first begin, or timeline.Forever.
+// A suspended job that saves only on its stop signal can do so once its profile resumes it.
+func FindSaveStart(now int64, task *ledgerpb.Task) int64 {
+	if task.Move != nil && task.Spec.Exec != nil {
+		return task.Move.StartedAt
 	}
-	return CanSave(now, task) && (task.MoveCount == 0 || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*minUnsavedTime)
+	if CanSave(now, task) {
+		return now
+	}
+	for _, segment := range ledger.GetProfile(task) {
+		if segment.Start > now && CanSave(segment.Start, task) && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) > 0 {
+			return segment.Start
+		}
+	}
+	return timeline.Forever
 }
 
 // Victim is an instance that loses its power or its footprint to another task at ReleaseAt.
@@ -71,12 +79,12 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 		if job := victim.Task; victim.IsFenced && job.Lease != nil && ledger.SavesOnStopSignal(job) && job.Phase == ledger.PhaseActive && !CanSave(now, job) &&
 			task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
 			unsavedTime := lifecycle.EstimateLostWork(now, job, lifecycle.InterruptionFence) / job.Spec.Power
-			if end := now + max(minPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime >= minUnsavedTime {
+			if end := now + max(minPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime > 0 {
 				saveEnd = max(saveEnd, end)
 			}
 		}
 	}
-	victims = slices.DeleteFunc(victims, func(victim Victim) bool { return !IsWorthSaving(now, victim.Task) })
+	victims = slices.DeleteFunc(victims, func(victim Victim) bool { return FindSaveStart(now, victim.Task) == timeline.Forever })
 	var stateBytes int64
 	for _, victim := range victims {
 		if victim.IsFenced {
@@ -88,7 +96,7 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 		if victim.IsFenced {
 			duration = ComputeSaveTime(link, victim.Task, stateBytes)
 		}
-		if end := cmp.Or(victim.Task.Move.GetStartedAt(), now) + duration; end > max(now, victim.ReleaseAt) {
+		if end := FindSaveStart(now, victim.Task) + duration; end > max(now, victim.ReleaseAt) {
 			saveEnd = max(saveEnd, end)
 		}
 	}
@@ -158,7 +166,7 @@ func computeInitialRunEnd(task *ledgerpb.Task) int64 {
 	}
 	duration := lifecycle.GetReservationEnd(task) - task.Lease.GrantedAt
 	runTime := duration / 2
-	if spareTime := duration - task.Spec.StopGracePeriod; spareTime >= minUnsavedTime {
+	if spareTime := duration - task.Spec.StopGracePeriod; spareTime >= minInitialRun {
 		runTime = min(runTime, maxInitialRun, spareTime)
 	}
 	return task.Lease.GrantedAt + runTime

@@ -1,0 +1,134 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// longRunTime is a run time that no job of these tests reaches.
+const longRunTime = hour
+
+func TestReclaimedPowerEndsNoLeaseThatNeedsASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("earlier", 800, 2*second, hour, mayOverrun, onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 4*second)
+	s.submit("job", 1500, 10*second, hour, mayOverrun, asCrashSafeProgram, withoutSuspension, onPlatform("p0"))
+	s.reportNeed("job", 600)
+	s.advanceOverruns(longRunTime, 12*second)
+	expectEqual(t, "power of the earlier lease", s.sumPower("earlier"), 800)
+
+	s.reportNeed("job", 1500)
+
+	s.expectFirstInstanceRunning("job")
+	expectEqual(t, "power of the earlier lease", s.sumPower("earlier"), 0)
+}
+
+func TestRenewedLeaseTakesNothingFromALeaseThatNeedsASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("earlier", 1500, 2*second, hour, mayOverrun, asCrashSafeProgram, withoutSuspension, withMinPower(500), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 4*second)
+	s.submit("later", 1000, 2*second, hour, mayOverrun, withGracePeriod(5*second), withoutSuspension, onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 4*second)
+	s.submit("unrelated", 1, second, hour, onPlatform("p0"))
+
+	s.advanceOverruns(longRunTime, 2*second)
+
+	s.expectFirstInstanceRunning("earlier")
+	s.expectFirstInstanceRunning("later")
+}
+
+func TestResumedJobWaitsForTheSaveOfTheLeaseWhoseQuotaItTakes(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("suspended", 800, 10*minute, hour, asBatch)
+	s.submit("job", 400, 2*second, hour, asCritical, mayOverrun, withoutSuspension, withGracePeriod(2*second))
+
+	s.awaitSave("job", 5*second)
+
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 400)
+	expectEqual(t, "power of the suspended job", s.sumPower("suspended"), 0)
+	s.advance(10 * second)
+	s.expectFirstInstanceRunning("suspended")
+}
+
+func TestJobThatBeginsToOverrunAboveALoweredQuotaSavesInItsStopReserve(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("other", 600, 10*minute, hour)
+	s.submit("job", 600, 10*second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second))
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+
+	s.awaitSave("job", 12*second)
+
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 600)
+}
+
+func TestCriticalTaskWaitsForTheSaveOfAJobThatHasJustRestarted(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 10*minute, hour, asCrashSafeProgram, withoutSuspension)
+	s.advance(5 * second)
+	s.submit("first", 800, second, hour, asCritical)
+	s.handOff("job", 5*second)
+	s.advance(1500)
+	expectEqual(t, "whether the job has restarted", ledger.IsStarted(s.tasks["job"]), true)
+
+	s.submit("second", 800, second, hour, asCritical)
+
+	s.expectSave("job")
+}
+
+func TestCriticalTaskWaitsUntilAPostponedJobCanHandleItsStopSignal(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, minute, hour, asProgram, asBatch, withGracePeriod(second), withMemory(cellMemory/2), onPlatform("p0"))
+	s.advance(10 * second)
+	s.submit("other/short", 1500, 3*second, hour, asCritical, onPlatform("p0"))
+	expectEqual(t, "power of the postponed job", s.sumPower("job"), 0)
+
+	s.submit("third/large", 100, 10*second, 40*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+	s.awaitSave("job", 15*second)
+	s.advance(10 * second)
+	s.expectFirstInstanceRunning("third/large")
+}
+
+func TestJobSavesOnItsOwnCellWhileMostCellsAreInMaintenance(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 3*second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("booking", 100, minute, 2*minute+1500, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+minute))
+	s.scheduleMaintenance("p1-c0", second, hour)
+	s.scheduleMaintenance("p2-c0", second, hour)
+
+	s.awaitSave("job", 58*second)
+
+	expectEqual(t, "receiver", ledger.GetOnlyReceiver(s.tasks["job"]), "p0-c0")
+}
+
+func TestJobThatForbidsSuspensionSavesAfterACutHasStoppedIt(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1000, minute, hour, asCrashSafeProgram, withoutSuspension, onPlatform("p0"))
+	s.advance(30 * second)
+
+	s.publish("p0-c0", 500)
+
+	var violation error
+	if task := s.tasks["job"]; task.Move == nil {
+		violation = fmt.Errorf("task = %v, expected a save", task)
+	}
+	require.ExpectedFailure(t, "eviction-omits-save", violation)
+}
+
+func TestMovingJobSavesFirstIfItsTargetEvictsAJob(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("other/victim", 100, 10*minute, hour, asBatch, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p1"))
+	s.submit("job", 1000, 20*second, 35*second, asCritical, asCrashSafeProgram, withMemory(cellMemory), func(spec *pb.Spec) { spec.Platforms = []string{"p0", "p1"} })
+	s.advance(10 * second)
+
+	s.publish("p0-c0", 500)
+
+	s.awaitSave("job", 3*second)
+	s.expectFirstInstanceRunning("other/victim")
+}
