@@ -76,7 +76,7 @@ One replacement is weaker: jobs that overrun on one quota could not stop each ot
 
 ## Skips and known issues
 
-- Three tests skipped silently where `make`, `/usr/bin/python3` or `SO_PEEK_OFF` was missing. They now fail in CI. Every other skip follows a flag, except that of the orbits' reference data, which CI reports.
+- Two tests skipped silently where `make` or `/usr/bin/python3` was missing. They now fail in CI. The test of `SO_PEEK_OFF` still skips below Linux 6.9, since CI cannot install a kernel. Every other skip follows a flag, except that of the orbits' reference data, which CI reports.
 - Both `silent-platform-*` entries stay limits. [The journal](open-issues-moves.md#a-silent-platform-costs-a-deadline) shows that each fix breaks another promise.
 - `shortened-job-waits-behind-windows` is an open bug: a plan could reserve until the deadline, as it does for a critical task. It was the only entry without a test.
   A wrong guess was that any later window shows it. The job preempts a long one, and waits only for one that seems to leave it time.

@@ -2,12 +2,12 @@ package exec
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	osexec "os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -74,8 +74,6 @@ func runJobHelper(action string, arguments []string) error {
 		return fillSocketBuffers()
 	case "syscalls":
 		return checkRefusedCalls()
-	case "inspect":
-		return recordStops()
 	case "wake":
 		return runWithWakeTimer()
 	case "spawn": // os/exec uses vfork
@@ -113,19 +111,6 @@ func checkRefusedCalls() error {
 		}
 	}
 	return nil
-}
-
-// recordStops writes to "file" as it runs, and to "stops" whenever a stop has
-// interrupted its epoll_wait, which nothing else does.
-func recordStops() error {
-	poller, err := unix.EpollCreate1(0)
-	for count, stops := 0, ""; err == nil; count++ {
-		if _, waitErr := unix.EpollWait(poller, make([]unix.EpollEvent, 1), 5); waitErr != nil {
-			stops += "x"
-		}
-		err = errors.Join(os.WriteFile("stops", []byte(stops), 0o644), os.WriteFile("file", fmt.Append(nil, count), 0o644))
-	}
-	return err
 }
 
 // runWithWakeTimer keeps postponing a POSIX timer that sends SIGCONT, so the timer
@@ -386,10 +371,19 @@ func TestPauseHaltsEveryProcessAndDrainsLogs(t *testing.T) {
 	}
 }
 
-func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
-	j := startScript(t, `umbra inspect`)
-	j.SetPowerShare(0.3)
-	require.WaitUntil(t, "the job was stopped three times", func() bool { return len(j.readState("stops")) >= 3 })
+func TestThrottledJobKeepsItsShareAndSuspendedJobStops(t *testing.T) {
+	const coreCount, measuredTime, burstTime = 0.2, time.Second, 300 * time.Millisecond
+	j := startScript(t, `until test -e proceed; do sleep 0.1; done; while :; do count=$((count + 1)); test $((count % 1000)) != 0 || echo x >> file; done`)
+	j.SetPowerShare(coreCount / float64(runtime.NumCPU()))
+	require.NoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+	var usage driver.Usage
+	require.WaitUntil(t, "the job has used its CPU time", func() bool {
+		usage, _ = j.Instance.(driver.Metered).GetUsage()
+		return usage.CPUTime >= measuredTime
+	})
+	if actual := float64(usage.CPUTime-burstTime) / float64(usage.Age); actual > coreCount {
+		t.Errorf("the job used %.2f cores, expected at most %v", actual, coreCount)
+	}
 	j.SetPowerShare(0)
 	require.WaitUntil(t, "the job stops writing", func() bool {
 		before := j.readState("file")

@@ -1,13 +1,11 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
 // batchPrelude defines create_batch, which returns an array of struct mmsghdr with one message for each buffer.
@@ -76,7 +74,7 @@ left.send(b"ab")
 assert right.recv(8, socket.MSG_WAITALL) == b"abcdefgh"`)
 			p.requireSuccess()
 			if strings.Contains(p.readOutput(), "unsupported") {
-				sandboxtest.SkipIfUnavailable(t, errors.New("TCP has SO_PEEK_OFF only since Linux 6.9"))
+				t.Skip("TCP has SO_PEEK_OFF only since Linux 6.9")
 			}
 		})
 	}
