@@ -14,7 +14,8 @@ import (
 )
 
 func newScenarioRunCommand() *cobra.Command {
-	options := runner.Options{Shape: devcluster.NewShape(1, 1)}
+	// A scenario has only synthetic jobs, and the engine of process mode costs each agent a copy of the binary.
+	options := runner.Options{Shape: devcluster.NewShape(1, 1), AgentFlags: devcluster.WithoutEngine}
 	command := &cobra.Command{
 		Use:   "run FILE",
 		Short: "Play a scenario on a cluster of real processes, and check the promises",
