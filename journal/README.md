@@ -165,6 +165,7 @@ These describe the commits that they name.
 | The audit of gaps, leases, devices and pipelines | [audit-out-of-contact](audit-out-of-contact.md) |
 | Wide runs of the simulation, where features meet | [simulation-of-combined-features](simulation-of-combined-features.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
+| Every figure of 0.2.0 | [measurements-0.2.0](measurements-0.2.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 | Whether the checks that were loosened before 0.3.0 may stay | [review-of-loosened-checks](review-of-loosened-checks.md) |
 | Why fault runs failed on a busy host | [starved-program-runs](starved-program-runs.md) |

@@ -14,7 +14,7 @@ batch work 0.67, 18% of the estimated windows were accurate, and no rejection ha
 | A fluid plan selects, and only selected tasks search | "Select waiting tasks with a fluid plan of each pool" |
 
 These are single runs of `umbra scenario evaluate` with seed 1, which was also used for tuning. The machine was busy, so times are good to about a third.
-Each cell has 0.1.0's search, the tuned search and the plan. [Performance](../docs/performance.md) has fresh seeds.
+Each cell has 0.1.0's search, the tuned search and the plan. [The page of 0.2.0](measurements-0.2.0.md) has fresh seeds.
 
 | Scenario | Goodput | µs a task | Standard work | The plan's accurate estimates | Its warned rejections, correct warnings | Small tenants: 0.1.0, the plan |
 | --- | --- | --- | --- | --- | --- | --- |

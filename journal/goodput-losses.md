@@ -74,7 +74,7 @@ We have no proof that they are out of reach. What we know:
   progress, where the target allows 0.09 in all. Only refusing long standard tasks avoids that. We tried to prove a bound for a scheduler that knows only that the
   end lies between 100 and 150 s. Its Lagrangian gave 0.99, because it still knows every arrival and ignores priorities.
 
-On fresh seeds the wave gives 0.955 to 0.959 ([Performance](../docs/performance.md#goodput-and-windows)). Heat cuts, pinning and an open end are level with 0.1.0, or up to 0.004 below it.
+On fresh seeds the wave gives 0.955 to 0.959 ([The figures of 0.2.0](measurements-0.2.0.md#goodput-and-windows)). Heat cuts, pinning and an open end are level with 0.1.0, or up to 0.004 below it.
 A day is 0.014 below it, and the Alibaba trace 0.007. They lose 0.032 and 0.022 in their last tenth: 0.1.0 ignored priorities and started work late, so it had a backlog left.
 A longer horizon for the surplus would regain that on a day, as the table above shows, at the cost of standard work in the wave.
 

@@ -16,7 +16,7 @@ Our first master maximized, and its value never rose; it does once it minimizes 
 
 ## Result
 
-The table has seed 1, and the planner before the fluid plan. [Performance](../docs/performance.md) has the present one.
+The table has seed 1, and the planner before the fluid plan. [The page of 0.2.0](measurements-0.2.0.md) has the present one.
 
 | Scenario | Joint bound over energetic bound | Goodput against the energetic bound | Against the tighter one |
 | --- | --- | --- | --- |
