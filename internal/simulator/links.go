@@ -33,6 +33,10 @@ func (s *Simulator) newTerminals(kind string, conditions *scenario.LinkCondition
 			return state
 		}
 		terminals[platformIndex].transmitter.GetState, terminals[platformIndex].receiver.GetState = getState, getState
+		// The traffic of a crosslink shrinks with a scaled scenario. The control messages of a ground link do not.
+		if orbits := s.config.Fleet.Orbits; orbits != nil && kind == scenario.LinkCrosslink {
+			terminals[platformIndex].transmitter.TimeScale, terminals[platformIndex].receiver.TimeScale = orbits.TimeScale, orbits.TimeScale
+		}
 	}
 	return terminals
 }

@@ -20,8 +20,9 @@ const (
 	// These are the sizes of a TCP segment with timestamps in an IPv4 packet of 1,500 bytes.
 	maxPayloadBytes = 1448
 	headerBytes     = 52
-	// A sender waits while the queue before the link is longer than queueDuration.
-	queueDuration = 500 * time.Millisecond
+	// A sender waits while the queue before the link is longer than queueDuration. A scaled queue still covers a late timer.
+	queueDuration    = 500 * time.Millisecond
+	minQueueDuration = 10 * time.Millisecond
 	// The bounds of the retransmission timeout are those of Linux.
 	minRetransmissionTimeout = 200 * time.Millisecond
 	maxRetransmissionTimeout = 2 * time.Minute
@@ -33,9 +34,15 @@ const (
 type Channel struct {
 	// GetState returns the present state of the link.
 	GetState func() scenario.LinkState
+	// TimeScale, if above 1, divides the duration of the queue.
+	TimeScale float64
 
 	mutex     sync.Mutex
 	busyUntil time.Time
+}
+
+func (c *Channel) getQueueDuration() time.Duration {
+	return max(minQueueDuration, time.Duration(float64(queueDuration)/max(1, c.TimeScale)))
 }
 
 // reserve queues a packet, and returns when its last byte leaves.
@@ -83,7 +90,7 @@ func (p Path) sendPacket(ctx context.Context, payloadBytes int) (arrival time.Ti
 	for timeout := minRetransmissionTimeout + roundTrip; rand.Float64() < lossFraction; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		arrival = arrival.Add(timeout)
 	}
-	return arrival, sleepUntil(ctx, now.Add(queueDelay-queueDuration))
+	return arrival, sleepUntil(ctx, now.Add(queueDelay-p[0].getQueueDuration()))
 }
 
 func sleepUntil(ctx context.Context, end time.Time) error {

@@ -33,6 +33,24 @@ func TestConnectionsShareTheRateAndEachPaysTheDelay(t *testing.T) {
 	})
 }
 
+func TestTimeScaleShortensTheQueueBehindABulkTransfer(t *testing.T) {
+	for timeScale, expected := range map[float64]time.Duration{0: 500 * time.Millisecond, 10: 50 * time.Millisecond, 500: minQueueDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			path := newPath(scenario.LinkConditions{BitsPerSecond: 12e6}, 0) // A packet takes 1 ms.
+			path[0].TimeScale = timeScale
+			var sender sync.WaitGroup
+			defer sender.Wait()
+			sender.Go(func() { require.NoError(t, path.Transmit(t.Context(), 2000*maxPayloadBytes)) })
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			require.NoError(t, path.Transmit(t.Context(), 1))
+			if elapsed := time.Since(startTime); elapsed < expected || elapsed > expected+2*time.Millisecond {
+				t.Errorf("time scale %g: a byte took %v, expected %v", timeScale, elapsed, expected)
+			}
+		})
+	}
+}
+
 func TestGapDelaysAStreamUntilItsNextRetransmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path, startTime := newPath(scenario.LinkConditions{RoundTripSeconds: 0.8}, 5*time.Second), time.Now()
