@@ -95,7 +95,7 @@ func (f *fill) fillFromRows() bool {
 		if !f.hasConstrained && occupied&f.sharedSizes == 0 && (f.pinnedSizes == 0 || f.cell.platform.queues.occupied[row]&f.pinnedSizes == 0) {
 			continue
 		}
-		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
+		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && !f.cell.gapFill.isLending && fleet.isHeldForStandard(f.now, f.cell) {
 			break
 		}
 		if !f.fillFromRow(row) {

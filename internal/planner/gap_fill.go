@@ -19,6 +19,8 @@ type gapFill struct {
 	lentUntil int64
 	// missedIDs lists the waiters that the pass in progress could not pack.
 	missedIDs []uint64
+	// isLending is set while lendGap offers waiters the spare load of the gap.
+	isLending bool
 	// nextPassAt is when the next pass begins.
 	nextPassAt int64
 }
@@ -135,7 +137,7 @@ func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start, Producers: p.listProducers(task)}
 	if !lifecycle.IsImmediate(now, start) {
 		// The inputs are staged meanwhile, and free load may pull the start forward.
-		task.WorkTime, task.NeededPower = now, predictNeededPower(task)
+		task.WorkTime, task.NeededPower = now, predictNeededPower(now, task)
 	}
 }
 

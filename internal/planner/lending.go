@@ -9,7 +9,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
-	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -31,6 +30,9 @@ func (p *Planner) recordDraw(now int64, cellName string, report *ledgerpb.DrawRe
 	task := lifecycle.CopyTask(old)
 	if task.NeededPower = max(0, report.NeededPower); task.NeededPower >= task.Spec.Power || !ledger.MayLend(task.Spec) {
 		task.NeededPower = 0
+	}
+	if p.isFillingGap(now, p.fleet.cells.Get(cellName)) {
+		task.NeededPower = discountNeededPower(now, task)
 	}
 	if task.NeededPower == old.NeededPower || ledger.HasJobExited(old) {
 		return commit.EmptyResult
@@ -68,7 +70,7 @@ func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellE
 	ledger.AddReservations(budget, task, cell.name, -1)
 	planned := task
 	if !lifecycle.IsImmediate(now, start) {
-		planned = &ledgerpb.Task{NeededPower: predictNeededPower(task)}
+		planned = &ledgerpb.Task{NeededPower: predictNeededPower(now, task)}
 	}
 	profile, found := preemption.FitLease(budget, planned, demand, p.scratch.profile)
 	// A reservation would evict the borrower for its footprint, so that must leave room for another of its size.
@@ -227,31 +229,6 @@ func (p *Planner) resumeOnLease(now int64, old *ledgerpb.Task) {
 		lifecycle.DecideTask(now, task, lifecycle.FindShortfall(&cell.Timeline, now, old))
 		_ = p.committer.CommitTasks(now, task)
 	}
-}
-
-// predictNeededPower returns the Task.NeededPower of a job that starts out of contact, whose agent cannot report it in time. That is its
-// expected mean over its whole profile: backfill starts the next job whenever one ends early, so the cell needs enough work, at any planned time.
-func predictNeededPower(task *ledgerpb.Task) int64 {
-	meanPower := timeline.MulDiv(ledger.GetExpectedPower(task), min(ledger.GetExpectedDuration(task), ledger.GetInitialDuration(task)), ledger.GetInitialDuration(task))
-	if power := max(meanPower, ledger.GetMinNeededPower(task.Spec)/2); power < task.Spec.Power && ledger.MayLend(task.Spec) {
-		return power
-	}
-	return 0
-}
-
-// lendGap dispatches waiters into the load that is spare until the cell's next contact. It returns false if it must continue in the next Tick.
-func (p *Planner) lendGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool {
-	for progress := &cell.gapFill; now >= horizon.FillsAt && cell.HasLenders(); {
-		start := cell.FindNextSpareChange(max(now, progress.lentUntil))
-		if start >= horizon.End {
-			break
-		}
-		if p.committer.AddCost(1); !p.committer.IsWithinCostLimit() || !p.runFill(fill{now: now, start: start, cell: cell, isLending: true}) {
-			return false
-		}
-		progress.lentUntil = start
-	}
-	return true
 }
 
 // borrower holds enough for most visits of its cell to skip a borrowing task without reading its record.

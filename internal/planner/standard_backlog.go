@@ -96,7 +96,11 @@ func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
 }
 
 // isHeldFromTask reports whether the task is a batch task with neither work nor a window to lose, and the cell's free load is held for standard ones.
+// No standard task can claim the load of a gap later, so that is held only from a new pipeline, whose later stages would compete with them.
 func (f *fleet) isHeldFromTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	if cell.gapFill.isLending && (task.NeededBy == 0 || ledger.ContinuesPipeline(task)) {
+		return false
+	}
 	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !preemption.IsDisplaced(task) && now < pipelines.ComputeUrgentTime(task) && f.isHeldForStandard(now, cell)
 }
 
