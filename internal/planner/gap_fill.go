@@ -125,6 +125,10 @@ func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	if !p.findHorizon(now, cell).Covers(now, start) || p.state.MayAdoptData(task) || task.Spec.Resources != nil {
 		return false
 	}
+	// No reservation is extended in a gap, so a job that is predicted to overrun starts in contact.
+	if ledger.GetExpectedDuration(task) > task.Spec.Duration && !ledger.HasAdvanceReservation(task) && start > now {
+		return false
+	}
 	_, isOccupied := p.checkVacancyOf(now, task, cell)
 	return !isOccupied && p.computeFootprint(task, cell).FitsIn(cell.GetVacancy())
 }

@@ -16,7 +16,7 @@ import (
 // journal/mission-losses.md measures these.
 const (
 	// A job is expected to run for expectedTimePercent of the time that its prediction, a median, leaves.
-	expectedTimePercent = 140
+	expectedTimePercent = 125
 	// That time is at least its elapsed time over elapsedTimeDivisor.
 	elapsedTimeDivisor = 3
 	// A predicted need is at least the least measured one over minNeedDivisor.

@@ -57,3 +57,16 @@ func TestSpareLoadOfAGapIsHeldOnlyFromNewBatchPipelines(t *testing.T) {
 	expectEqual(t, "single has an instance", ledger.IsStarted(s.tasks["single"]), true)
 	expectEqual(t, "first has an instance", ledger.IsStarted(s.tasks["first"]), false)
 }
+
+func TestTaskThatIsPredictedToOverrunIsNotDispatched(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	earlier := s.submit("earlier", 1000, 10*second, hour, mayOverrun)
+	s.execute(newExitCommand(s.tasks["earlier"], &pb.ExitReport{WorkDone: 2 * ledger.ComputeTotalWork(earlier)}))
+	s.planGap(20*second, 220*second)
+	s.submit("owner", 1700, minute, 70*second, withoutPrediction)
+	s.submit("underdeclared", 800, 10*second, hour, asBatch, mayOverrun)
+	s.submit("unpredicted", 800, 10*second, hour, asBatch, mayOverrun, withoutPrediction)
+	s.advance(19 * second)
+	expectEqual(t, "underdeclared has an instance", ledger.IsStarted(s.tasks["underdeclared"]), false)
+	expectEqual(t, "unpredicted has an instance", ledger.IsStarted(s.tasks["unpredicted"]), true)
+}

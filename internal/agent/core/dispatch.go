@@ -47,11 +47,15 @@ func (c *Cell) advanceBackfill() (wakeAt int64) {
 		return Never
 	}
 	b.candidates, b.hasLeases = b.candidates[:0], false
+	var borrowed load
 	for _, j := range c.jobs.all {
 		if j.hasBackfill {
 			j.hasBackfill = false
 			c.visitJob(j)
 			c.updateDemand(j)
+		}
+		if ledger.IsBorrowing(j.task) {
+			borrowed = borrowed.add(j.demand)
 		}
 		if !c.isSynchronized && c.isOwner(j) && c.mayTakeLease(j) {
 			b.candidates = append(b.candidates, j)
@@ -65,11 +69,19 @@ func (c *Cell) advanceBackfill() (wakeAt int64) {
 	for _, j := range b.candidates {
 		if earliestAt := j.task.Spec.EarliestStart - c.clockOffset; earliestAt > c.now {
 			wakeAt = min(wakeAt, earliestAt)
+		} else if c.hasOutlastedProfile(j) {
+			// Borrowers may overbook the whole gap. Shedding decides between them and this job.
+			free = free.subtract(c.leaseSpareLoad(j, free.add(borrowed)))
 		} else {
 			free = free.subtract(c.leaseSpareLoad(j, free))
 		}
 	}
 	return wakeAt
+}
+
+// hasOutlastedProfile reports whether the job, which may take a lease, is running although its profile has ended.
+func (c *Cell) hasOutlastedProfile(j *job) bool {
+	return j.phase == phaseRunning && j.claim == nil && ledger.SumWork(ledger.GetProfile(j.task), c.getLedgerTime(), Never) == 0
 }
 
 // mayTakeLease reports whether the job, whose task the cell owns, could use power now.

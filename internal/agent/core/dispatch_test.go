@@ -73,3 +73,20 @@ func TestBackfillPausesForMaintenance(t *testing.T) {
 		h.elapse(second)
 	}
 }
+
+func TestJobThatOutlastsItsReservationOutOfContactPrecedesABorrower(t *testing.T) {
+	owner, borrower := newDispatchedTask(1, 0), newDispatchedTask(2, 10*second)
+	owner.Spec.MayOverrun, owner.Spec.SyntheticUsage = true, &pb.SyntheticUsage{Duration: 15 * second}
+	borrower.Lease, borrower.Reservation = &pb.Lease{Segments: borrower.Reservation, IsBorrowed: true}, nil
+	h := newHarness(t, owner, borrower)
+	h.disconnect()
+	for range 25 {
+		h.expectPower(600 * watt)
+		h.elapse(second)
+	}
+	for id, expected := range map[uint64]int64{1: 15 * second, 2: 25 * second} {
+		if exitedAt := h.savedExits[id].GetExitedAt(); exitedAt != expected {
+			t.Errorf("task %d exited at %d, expected %d", id, exitedAt, expected)
+		}
+	}
+}

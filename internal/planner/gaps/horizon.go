@@ -55,7 +55,9 @@ func (h Horizon) HasGap() bool { return h.End != timeline.Forever }
 func (h Horizon) IsOpen(now int64) bool { return h.OpensAt <= now && now < h.ClosesAt }
 
 // IsFilling reports whether now lies between FillsAt and the gap's start.
-func (h Horizon) IsFilling(now int64) bool { return h.FillsAt <= now && now < h.ClosesAt+deliveryMargin }
+func (h Horizon) IsFilling(now int64) bool {
+	return h.FillsAt <= now && now < h.ClosesAt+deliveryMargin
+}
 
 // Covers reports whether a job that begins at start is dispatched at now.
 func (h Horizon) Covers(now, start int64) bool { return h.IsOpen(now) && start < h.End }
