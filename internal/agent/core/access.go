@@ -94,11 +94,18 @@ func (c *Cell) EndPush(objectID uint64) {
 }
 
 // SuspectObject records that a read of the object has met corrupt data. It does
-// not restart a scrub in progress, which a reader that keeps retrying would never let finish.
+// not restart a scrub in progress, which a reader that keeps retrying would never let finish,
+// nor discard a loss that waits in the queue for its report.
 func (c *Cell) SuspectObject(objectID uint64) {
-	if o := c.findObject(objectID); o != nil && (!o.isSuspect || o.operation == nil || !o.operation.Scrub) {
+	if o := c.findObject(objectID); o != nil && (!o.isSuspect || !o.isScrubbing() && !o.hasUnreportedLoss()) {
 		c.suspectObject(o)
 	}
+}
+
+func (o *object) isScrubbing() bool { return o.operation != nil && o.operation.Scrub }
+
+func (o *object) hasUnreportedLoss() bool {
+	return o.acknowledged.content != nil && !o.acknowledged.isPresent && o.replica.GetVerified()
 }
 
 // RecheckObject records that a read of the object has missed a version, which

@@ -43,6 +43,22 @@ func TestScrubReportsDamageWhileReadersKeepMeetingIt(t *testing.T) {
 	}
 }
 
+func TestLossIsReportedAlthoughTheObjectIsSuspectedAgain(t *testing.T) {
+	h := newHarness(t, newObject(1, newContent(1, 3)))
+	h.complete(core.OperationCheck, core.Result{})
+	h.cell.SuspectObject(1)
+	h.cell.Advance(h.now)
+	h.complete(core.OperationCheck, core.Result{Status: core.StatusLost})
+	takeReport(h, (*pb.Report).GetCopy)
+
+	h.cell.SuspectObject(1)
+	h.elapse(2 * second)
+
+	if report := takeReport(h, (*pb.Report).GetCopy); report.Verified {
+		t.Errorf("report = %v, expected the loss again, without another scrub", report)
+	}
+}
+
 func TestScrubReadsPointAndCheckpoint(t *testing.T) {
 	object := newObject(1, newContent(1, 3))
 	object.Replicas[0].Point = newContent(1, 4)
