@@ -173,15 +173,15 @@ def check_metered_loads(history: History) -> Violations:
 
 
 def check_limit_cuts(history: History) -> Violations:
-    """P2: a cell's totals fit the ledger's limits, which follow the true ones in 5 s, except in outages and gaps."""
+    """P2: a cell's totals fit the ledger's limits, which follow the true ones in 5 s of contact, except in outages."""
     meters = Meters(history)
     for call in history.list_method_calls("FleetService/ListCells"):
         for cell in call["response"].get("cells", []):
             for resource in RESOURCES:
                 reserved, limit = cell.get(f"reserved{resource.title()}Watts", 0), cell.get(f"{resource}LimitWatts", 0)
-                true_limit = meters.get_highest_limit(cell["name"], resource, call["start"], call["time"])
-                is_excused = history.is_in_outage(call["start"]) or history.is_in_gap(cell["name"], call["start"])
-                if limit > true_limit + WATT_TOLERANCE and not is_excused:
+                start = history.find_last_contact(cell["name"], call["start"])
+                true_limit = meters.get_highest_limit(cell["name"], resource, start, call["time"])
+                if limit > true_limit + WATT_TOLERANCE and not history.is_in_outage(call["start"]):
                     yield f"{cell['name']}: a {resource} limit of {limit} W at {call['start']}, but {true_limit} W hold"
                 if reserved > limit + WATT_TOLERANCE:
                     yield f"{cell['name']}: {reserved} W of {resource} reserved at {call['start']}, of {limit} W"

@@ -66,21 +66,25 @@ def check_starts(history: History) -> Violations:
     pause, resume = commands.get(("cluster", "pause")), commands.get(("cluster", "resume"))
     states: dict[str, str] = {}
     started: set[Key] = set()
-    reserved_cells = {
-        key: task["cell"]
-        for key, tasks in history.revisions.items()
-        for task in tasks
-        if "epoch" not in task and "reservation" in task
-    }
+    # The cell of each task's reserved window, and that cell's state when the window was first reserved there.
+    windows: dict[Key, tuple[str, str]] = {}
     for commit in history.commits[0]:
         states |= {cell["name"]: cell["state"] for cell in commit.get("cells", [])}
+        for task in (task for task in commit.get("tasks", []) if "epoch" not in task):
+            if "reservation" not in task:
+                windows.pop(get_key(task), None)
+            elif windows.get(get_key(task), ("", ""))[0] != task["cell"]:
+                windows[get_key(task)] = task["cell"], states.get(task["cell"], "CELL_STATE_READY")
         for task in (task for task in commit.get("tasks", []) if "epoch" in task and get_key(task) not in started):
             started.add(get_key(task))
             state, outcome = states.get(task["cell"], "CELL_STATE_READY"), task["decision"]["outcome"]
             is_paused = bool(pause and resume and pause["time"] < parse_time(commit["time"]) < resume["start"])
             # A window that was reserved before the drain of a maintenance stands.
-            windows = (window for window in history.events["maintenance"] if window["cell"] == task["cell"])
-            if state == "CELL_STATE_DRAINING" and reserved_cells.get(get_key(task)) == task["cell"] and any(windows):
+            is_in_maintenance = state == "CELL_STATE_DRAINING" and any(
+                event["cell"] == task["cell"] and event["requested"] < parse_time(commit["time"]) < event["end"]
+                for event in history.events["maintenance"]
+            )
+            if is_in_maintenance and windows.get(get_key(task)) == (task["cell"], "CELL_STATE_READY"):
                 state = "CELL_STATE_READY"
             if is_paused or state != "CELL_STATE_READY" or not outcome.startswith("OUTCOME_ACCEPTED"):
                 yield f"{get_key(task)} started under {outcome}, on a cell in {state}, with is_paused={is_paused}"
@@ -110,11 +114,15 @@ def check_stage_starts(history: History) -> Violations:
     exits: dict[Key, float] = {}
     for event in (event for event in history.list_job_events("EXITED") if not get_number(event, "exitCode")):
         exits.setdefault(get_key(event), event["time"])
+    # The simulator misses an exit while it is down. A success has the time of its exit too.
+    for key, task in history.final_tasks.items():
+        if task["state"] == "TASK_STATE_SUCCEEDED":
+            exits.setdefault(key, parse_time(task["finishedAt"]))
     for event in history.list_job_events("STARTED"):
         spec = history.final_tasks.get(get_key(event), {}).get("spec", {})
-        # The exit of a job is not recorded while the simulator is down.
-        for name in (name for name in list_dependencies(spec) if exits.get((event["tenant"], name), 0) > event["time"]):
-            yield f"{get_key(event)} started at {event['time']:.3f}, before {name} had exited"
+        for name in list_dependencies(spec):
+            if exits.get((event["tenant"], name), float("inf")) > event["time"]:
+                yield f"{get_key(event)} started at {event['time']:.3f}, before {name} had exited"
 
 
 def check_validation(history: History) -> Violations:

@@ -97,11 +97,12 @@ class Disturber:
         """The second window starts too soon for its drain to begin on time."""
         for cell, notice_seconds in zip(self.random.sample(self.workload.cells, 2), (13, 4), strict=True):
             window = {"start": format_time(notice_seconds), "end": format_time(notice_seconds + 6)}
+            requested = time.time()
             self.client.call_with_retries(
                 OPERATOR, "FleetService/ScheduleMaintenance", {"cell": cell, "window": window}
             )
             start, end = max(time.time(), parse_time(window["start"])), parse_time(window["end"])
-            self.client.recorder.record_event("maintenance", cell=cell, start=start, end=end)
+            self.client.recorder.record_event("maintenance", cell=cell, requested=requested, start=start, end=end)
         time.sleep(20)
 
     def inject_evacuate_to_hot_cells(self) -> None:

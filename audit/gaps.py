@@ -95,7 +95,7 @@ class GapInjector(LinkInjector):
         }
         specs["running"]["labels"]["step_count"] = specs["running"]["exec"]["env"]["STEP_COUNT"] = "60"
         for name in ("cancelled", "punctual"):
-            specs[name]["labels"]["optional"] = "true"
+            specs[name]["labels"]["role"] = name
         result = compute_undisturbed_result("explicit", 40)
         workers = self.workload.build_program_spec("workers-local", WORKER_SCRIPT, 20, [result])
         environment = {"PROGRAM": "explicit", "STEP_COUNT": "40", "STEP_SECONDS": "0.3"}

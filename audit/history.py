@@ -146,7 +146,9 @@ class History:
         """Reports whether time is in an outage or its grace period."""
         return any(outage["start"] <= time <= outage["time"] + GRACE_SECONDS for outage in self.events["outage"])
 
-    def is_in_gap(self, cell: str, time: float) -> bool:
-        """Reports whether time is in a gap of the cell's ground link, or in its grace period."""
+    def find_last_contact(self, cell: str, time: float) -> float:
+        """Returns the start of the gap of the cell's ground link that has time, grace period included, or else time."""
         gaps = (gap for gap in self.events["gap"] if get_platform(cell) in gap["platforms"])
-        return any(gap["start"] <= time <= gap["end"] + GRACE_SECONDS for gap in gaps)
+        return float(
+            min((gap["start"] for gap in gaps if gap["start"] <= time <= gap["end"] + GRACE_SECONDS), default=time)
+        )

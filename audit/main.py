@@ -12,7 +12,6 @@ from collections import Counter
 from pathlib import Path
 
 from api import CallError, Client, Recorder
-from changes import ChangingWorkload
 from checks import CHECKS
 from cluster import Cluster
 from disturbances import Disturber, list_fault_names
@@ -22,7 +21,7 @@ from grpc_api import GrpcClient
 from history import History, get_number
 from restore import RESTORE_CHECK_NAMES, play_restore
 from restore_checks import LOADED_RESTORE_CHECK_NAMES, remove_lost_results
-from workload import Workload
+from schedules import ScheduledWorkload
 
 FAULT_NAMES = list_fault_names(GapInjector)
 FINISH_TIMEOUT_SECONDS = 120
@@ -47,9 +46,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def create_workload(arguments: argparse.Namespace, config_path: Path, recorder: Recorder) -> Workload:
+def create_workload(arguments: argparse.Namespace, config_path: Path, recorder: Recorder) -> ScheduledWorkload:
     grpc_client = GrpcClient(arguments.relay.resolve(), config_path, recorder)
-    return ChangingWorkload(Client(config_path, recorder), grpc_client, arguments.seed)
+    return ScheduledWorkload(Client(config_path, recorder), grpc_client, arguments.seed)
 
 
 def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
@@ -70,6 +69,7 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
         injector = GapInjector(cluster, workload, arguments.seed)
         if arguments.restore:
             return play_restore(injector)
+        workload.start_webhook()
         workload.start()
         for name in arguments.faults or fault_names:
             time.sleep(3)
@@ -77,6 +77,7 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
             if not injector.play_fault(name):
                 break
         workload.stop(FINISH_TIMEOUT_SECONDS)
+        workload.wait_for_deliveries()
     finally:
         cluster.stop()
 
@@ -103,6 +104,8 @@ def print_summary(history: History) -> None:
     print("meter samples:", sum(len(event["samples"]) for event in history.events["meters"]))
     print("tasks:", dict(Counter(task["state"].removeprefix("TASK_STATE_") for task in tasks)))
     print("jobs:", dict(Counter(task["spec"]["labels"]["job"] for task in tasks)))
+    print("scheduled runs:", [get_number(event["schedule"], "runCount") for event in history.events["schedule"]])
+    print("webhook deliveries:", len(history.events["delivery"]))
     print("moves:", sum(get_number(task, "moveCount") for task in tasks))
     print("resumed exec jobs:", sum("exec" in task["spec"] and get_number(task, "epoch") > 1 for task in tasks))
     print("outputs:", sum(len(event["outputs"]) for event in history.events["results"] if event["is_final"]))

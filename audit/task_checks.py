@@ -8,6 +8,7 @@ from api import RETRYABLE_CODES, Json
 from history import (
     APPROVAL_THRESHOLD_WATTS,
     COUNT_TENANT,
+    FINAL_STATES,
     FLOODING_TENANT,
     REGISTER_TENANT,
     History,
@@ -250,14 +251,27 @@ def check_deadlines(history: History) -> Violations:
                 yield f"{get_key(task)}: decision {decision['version']} stood {end - deadline:.3f} s past the deadline"
 
 
+def list_allowed_ends(history: History, task: Json) -> set[str]:
+    labels = task["spec"]["labels"]
+    if labels["job"] == "filler":
+        return FINAL_STATES
+    if labels.get("role") == "cancelled":
+        return {"TASK_STATE_SUCCEEDED", "TASK_STATE_CANCELLED"}
+    gaps = (gap for gap in history.events["gap"] if list(get_key(task)) in gap["keys"])
+    if labels.get("role") == "punctual" and any(not (gap["is_planned"] and gap.get("is_undisturbed")) for gap in gaps):
+        return FINAL_STATES - {"TASK_STATE_CANCELLED"}
+    return {"TASK_STATE_SUCCEEDED"}
+
+
 def check_completion(history: History) -> Violations:
     """Once the faults end, every task finishes and every canary succeeds. No job fails for Umbra's faults."""
     for key, task in history.final_tasks.items():
         if task["spec"]["labels"]["job"] == "exceed":
             continue
-        is_canary = task["spec"]["labels"]["job"] != "filler" and "optional" not in task["spec"]["labels"]
-        has_failed = task.get("exitCode") and "did not exit" not in task.get("failure", "")
-        if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or has_failed:
+        # Only a program can outlast its work. check_time_limits verifies when it is ended.
+        has_overrun = "exec" in task["spec"] and "did not exit" in task.get("failure", "")
+        has_failed = task["state"] == "TASK_STATE_FAILED" or task.get("exitCode")
+        if task["state"] not in list_allowed_ends(history, task) or (has_failed and not has_overrun):
             yield f"{key} is {task['state']}: {task.get('failure') or task['decision']['reason']}"
 
 

@@ -1,5 +1,6 @@
 """Shows that each check can fail: a small valid history passes, and each mutation of it is found."""
 
+import itertools
 import json
 import unittest
 from typing import Any
@@ -104,7 +105,7 @@ def build_events() -> Events:
 
     samples = [build_sample(*values) for values in ((0, 2000, 1500), (10, 1000, 1500), (14, 1000, 900), (30, 1000, 0))]
     forecast = {"start": ORIGIN + 8, "end": ORIGIN + 8, "platforms": ["p0"], "factor": 0.5}
-    window = {"cell": "p0-c0", "start": ORIGIN + 40, "end": ORIGIN + 45}
+    window = {"cell": "p0-c0", "requested": ORIGIN, "start": ORIGIN + 40, "end": ORIGIN + 45}
     events = {
         "replay": {"kind": "replay", "time": ORIGIN + 9, "tasks": [running]},
         "maintenance": {"kind": "maintenance", **window},
@@ -344,6 +345,7 @@ GAP_MUTATIONS: list[tuple[str, str, Any]] = [
     ("gap_results", "finished.commit.tasks.0.state", "TASK_STATE_REJECTED"),
     ("gap_results", "jobs.events.0.timeUnixNanos", format_nanos(31)),
     ("stage_starts", "final.task.spec.dependsOn", [KEY[1]]),
+    ("stage_starts", "final.task.spec.dependsOn", ["other"]),
     ("local_points", "results.outputs.0", "other"),
 ]
 
@@ -411,7 +413,101 @@ LEASE_MUTATIONS: list[tuple[str, str, Any]] = [
     ("grants", "running.commit.tasks.0.lease.0.powerWatts", 701),
     ("time_limits", "finished.commit.tasks.0.finishedAt", format_time(46)),
 ]
+
+
+def build_handoff_events() -> Events:
+    """Returns a variant whose job also starts on its partner, under the epoch that its dispatch has granted."""
+    events = build_events()
+    set_value(events, "running.commit.tasks.0.dispatch", {"handoffEpoch": "3", "partnerCell": "p0-c1"})
+    events["jobs"]["events"].append(build_job_event("STARTED") | {"epoch": "3", "cell": "p0-c1"})
+    return events
+
+
+HANDOFF_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("instances", "jobs.events.2.cell", "p0-c0"),
+    ("instances", "jobs.events.2.epoch", "2"),
+]
+
+
+def build_maintenance_events() -> Events:
+    """Returns a variant whose window is reserved at 1 s, and starts at 2 s in the drain for a maintenance."""
+    events = build_events()
+    events["pending"]["commit"]["tasks"][0] |= {"cell": "p0-c0", "reservation": [WINDOW_SEGMENT]}
+    set_value(events, "running.commit.cells.0.state", "CELL_STATE_DRAINING")
+    return events
+
+
+MAINTENANCE_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("starts", "pending.commit.cells.0.state", "CELL_STATE_DRAINING"),
+    ("starts", "pending.commit.tasks.0.cell", "p0-c1"),
+    ("starts", "maintenance.requested", ORIGIN + 3),
+    ("starts", "maintenance.end", ORIGIN + 1),
+]
+
+
+def build_overrun_events() -> Events:
+    """Returns a variant whose program has a deadline in an unplanned gap, and has not exited by then."""
+    events = build_gap_events()
+    set_value(events, "gap.is_planned", False)
+    set_value(events, "final.task.spec.labels.role", "punctual")
+    events["final"]["task"] |= {"state": "TASK_STATE_FAILED", "failure": "job did not exit"}
+    return events
+
+
+OVERRUN_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("completion", "gap.is_planned", True),
+    ("completion", "final.task.spec.exec", DELETE),
+    ("completion", "final.task.failure", "job lost its checkpoint"),
+    ("completion", "final.task.spec.labels.role", "cancelled"),
+]
+
+
+def build_schedule_events() -> Events:
+    """Returns the events of a schedule with runs at 2 s, 4 s and 6 s, each of which also names an artifact."""
+    schedule: Json = {"kind": "schedule", "tenant": KEY[0], "schedule": {"name": "tick", "runCount": "3"}}
+    schedule |= {"task_ids": ["a", "b"], "min_run_count": 3, "creation": [ORIGIN, ORIGIN + 0.1], "interval": 2}
+    creation = {"kind": "call", "method": "ScheduleService/CreateSchedule", "request": {"schedule": {"name": "tick"}}}
+    events: Events = {"schedule": schedule | {"artifacts": ["2", "4", "6"]}, "creation": creation}
+    events["webhook"] = {"kind": "webhook", "tenant": KEY[0], "labels": {"schedule": "tick"}}
+    for second, task_id in itertools.product((2, 4, 6), "ab"):
+        name, run_id = f"{second}{task_id}", f"tick-20270101T00000{second}Z"
+        labels = {"schedule": "tick", "run": run_id, "artifact": str(second)}
+        task: Json = {"tenant": KEY[0], "requestId": f"{run_id}-{task_id}", "revision": "1"}
+        task |= {"state": "TASK_STATE_REJECTED", "decision": {"decidedAt": format_time(second)}}
+        task["spec"] = {"labels": labels, "powerWatts": 1, "deadline": format_time(second + 30)}
+        events[f"commit_{name}"] = {"kind": "commit", "time": ORIGIN, "watcher": 0, "commit": {"tasks": [task]}}
+        events[f"final_{name}"] = {"kind": "final_task", "task": task}
+        events[f"delivery_{name}"] = {"kind": "delivery", "id": name, "task": task}
+    copied: Events = json.loads(json.dumps(events | {"repetition": events["delivery_2a"]}))
+    return copied
+
+
+SCHEDULE_MUTATIONS: list[tuple[str, str, Any]] = [
+    ("schedule_runs", "schedule", DELETE),
+    ("schedule_runs", "schedule.min_run_count", 4),
+    ("schedule_runs", "schedule.schedule.runCount", "4"),
+    ("schedule_runs", "schedule.schedule.skippedCount", "1"),
+    ("schedule_runs", "final_4b", DELETE),
+    ("schedule_runs", "final_4b.task.spec.powerWatts", 2),
+    ("schedule_runs", "final_4b.task.spec.deadline", format_time(35)),
+    ("interval_occurrences", "final_4b.task.spec.labels.run", "tick-20270101T000003Z"),
+    ("interval_occurrences", "schedule.creation", [ORIGIN - 2, ORIGIN - 1.9]),
+    ("interval_occurrences", "schedule.creation", [ORIGIN + 1, ORIGIN + 1.1]),
+    ("interval_occurrences", "commit_4a.commit.tasks.0.decision.decidedAt", format_time(3)),
+    ("artifact_occurrences", "schedule.artifacts", ["2", "4"]),
+    ("artifact_occurrences", "schedule.artifacts", ["2", "4", "6", "8"]),
+    ("artifact_occurrences", "final_4b.task.spec.labels.run", "tick-20270101T000005Z"),
+    ("webhooks", "delivery_4a", DELETE),
+    ("webhooks", "delivery_4a.id", "4b"),
+    ("webhooks", "repetition.id", "other"),
+    ("webhooks", "repetition.task.state", "TASK_STATE_SUCCEEDED"),
+    ("webhooks", "webhook.labels.schedule", "other"),
+]
 VARIANTS = [
+    (build_handoff_events, HANDOFF_MUTATIONS),
+    (build_maintenance_events, MAINTENANCE_MUTATIONS),
+    (build_overrun_events, OVERRUN_MUTATIONS),
+    (build_schedule_events, SCHEDULE_MUTATIONS),
     (build_gap_events, GAP_MUTATIONS),
     (build_device_events, DEVICE_MUTATIONS),
     (build_pipeline_events, PIPELINE_MUTATIONS),
@@ -452,8 +548,22 @@ class ChecksTest(unittest.TestCase):
         events = build_events() | {"gap": build_gap_events()["gap"]}
         set_value(events, "cells.response.cells.0.powerLimitWatts", 1001)
         self.assertFalse(find_violations("limit_cuts", events))
-        set_value(events, "gap.platforms", ["p1"])
+        self.assertTrue(find_violations("limit_cuts", events | {"gap": events["gap"] | {"platforms": ["p1"]}}))
+        self.assertTrue(find_violations("limit_cuts", events | {"gap": events["gap"] | {"start": ORIGIN + 16}}))
+        set_value(events, "cells.response.cells.0.powerLimitWatts", 2001)
         self.assertTrue(find_violations("limit_cuts", events))
+
+    def test_lease_outlasts_its_quota_by_at_most_a_second(self) -> None:
+        events = build_events()
+        set_value(events, "running.commit.tasks", [CAPPED_TASK | {"move": {}, "lease": [LEASE_SEGMENT]}])
+        for end, is_violation in (("02.900", False), ("03.100", True)):
+            set_value(events, "finished.commit.time", f"2027-01-01T00:00:{end}Z")
+            self.assertEqual(bool(find_violations("quotas", events)), is_violation)
+
+    def test_lost_occurrence_is_found_although_the_schedule_does_not_count_it(self) -> None:
+        events = {name: event for name, event in build_schedule_events().items() if not name.startswith("final_4")}
+        set_value(events, "schedule.schedule.runCount", "2")
+        self.assertTrue(find_violations("interval_occurrences", events))
 
     def test_conflict_with_missing_task_is_found(self) -> None:
         events = build_events()

@@ -309,9 +309,12 @@ class Workload:
             self.choose_client().call_once(caller, f"TaskService/{method}", body)
 
     def upload_input(self, tenant: str, name: str) -> str:
-        content = self.random.randbytes(300_000)
+        return self.upload_artifact(tenant, name, self.random.randbytes(300_000), {})
+
+    def upload_artifact(self, tenant: str, name: str, content: bytes, labels: dict[str, str]) -> str:
+        """Returns the SHA-256 digest of content."""
         digest = hashlib.sha256(content).hexdigest()
-        creation = {"name": name, "sizeBytes": len(content), "sha256": digest}
+        creation = {"name": name, "sizeBytes": len(content), "sha256": digest, "labels": labels}
         self.client.call_with_retries(tenant, "ArtifactService/CreateArtifact", creation)
         response: Json = {"artifact": {}}
         while not response["artifact"].get("complete"):
