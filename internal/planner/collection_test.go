@@ -149,6 +149,22 @@ func TestAwaitedResultEndsInRejection(t *testing.T) {
 	}
 }
 
+func TestRejectionAfterAwaitedResultKeepsItsQuantities(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	id := d.submitStoppableProgram(10*second, false)
+	cutAllPower(d, id)
+	d.silencePlatform("p0")
+	d.advance(2 * minute)
+	d.expectCollecting(id)
+
+	report := &pb.MissingResultReport{TaskId: id, Epoch: d.state.Task(id).Epoch}
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_MissingResult{MissingResult: report}}, pb.Refusal_REFUSAL_NONE)
+
+	if task := d.takeLastRecord(id); task.Status != pb.Status_STATUS_REJECTED || task.Decision.Resource == 0 || task.Decision.Requested <= task.Decision.Available {
+		t.Errorf("decision = %v, expected a rejection that names a shortfall", task.Decision)
+	}
+}
+
 func TestAwaitedResultOutlastsContactThatIsTooShortToCommitIt(t *testing.T) {
 	for name, interrupt := range map[string]func(*dataPlane){
 		"next gap":          func(d *dataPlane) { d.silencePlatform("p0") },

@@ -125,8 +125,12 @@ func (p *Planner) Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCo
 // DecideOrReject gives task, a new record that has lost its instance or its
 // cell, its next decision. It rejects a task that has no time left to be deferred.
 func (p *Planner) DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {
+	p.DecideOrRejectWithCause(now, task, lifecycle.Cause{Reason: reason})
+}
+
+// DecideOrRejectWithCause is DecideOrReject for a reason with quantities.
+func (p *Planner) DecideOrRejectWithCause(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
 	p.trimExtension(task)
-	cause := lifecycle.Cause{Reason: reason}
 	if lifecycle.GetReservationEnd(task) > now || now < lifecycle.ComputeExpiry(task) {
 		lifecycle.DecideTask(now, task, cause)
 	} else {

@@ -36,10 +36,13 @@ type FencedInstance struct {
 	StoppedAt int64 `protobuf:"varint,4,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	// The cell has reported the end of the job.
 	HasExited bool `protobuf:"varint,5,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
-	// The reason with which a collecting task is rejected if its cell has no result.
-	RejectionReason v1.ReasonCode `protobuf:"varint,6,opt,name=rejection_reason,json=rejectionReason,proto3,enum=umbra.v1.ReasonCode" json:"rejection_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The reason with which a collecting task is rejected if its cell has no result, and its quantities.
+	RejectionReason    v1.ReasonCode `protobuf:"varint,6,opt,name=rejection_reason,json=rejectionReason,proto3,enum=umbra.v1.ReasonCode" json:"rejection_reason,omitempty"`
+	RejectionResource  v1.Resource   `protobuf:"varint,7,opt,name=rejection_resource,json=rejectionResource,proto3,enum=umbra.v1.Resource" json:"rejection_resource,omitempty"`
+	RejectionRequested int64         `protobuf:"varint,8,opt,name=rejection_requested,json=rejectionRequested,proto3" json:"rejection_requested,omitempty"`
+	RejectionAvailable int64         `protobuf:"varint,9,opt,name=rejection_available,json=rejectionAvailable,proto3" json:"rejection_available,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FencedInstance) Reset() {
@@ -114,6 +117,27 @@ func (x *FencedInstance) GetRejectionReason() v1.ReasonCode {
 	return v1.ReasonCode(0)
 }
 
+func (x *FencedInstance) GetRejectionResource() v1.Resource {
+	if x != nil {
+		return x.RejectionResource
+	}
+	return v1.Resource(0)
+}
+
+func (x *FencedInstance) GetRejectionRequested() int64 {
+	if x != nil {
+		return x.RejectionRequested
+	}
+	return 0
+}
+
+func (x *FencedInstance) GetRejectionAvailable() int64 {
+	if x != nil {
+		return x.RejectionAvailable
+	}
+	return 0
+}
+
 // MissingResultReport states that the cell has no result for a collecting instance to commit.
 type MissingResultReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -171,7 +195,7 @@ var File_ledger_ledgerpb_fenced_instance_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\n" +
-	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xd8\x01\n" +
+	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xfd\x02\n" +
 	"\x0eFencedInstance\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -181,7 +205,10 @@ const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"stopped_at\x18\x04 \x01(\x03R\tstoppedAt\x12\x1d\n" +
 	"\n" +
 	"has_exited\x18\x05 \x01(\bR\thasExited\x12?\n" +
-	"\x10rejection_reason\x18\x06 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x0frejectionReason\"D\n" +
+	"\x10rejection_reason\x18\x06 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x0frejectionReason\x12A\n" +
+	"\x12rejection_resource\x18\a \x01(\x0e2\x12.umbra.v1.ResourceR\x11rejectionResource\x12/\n" +
+	"\x13rejection_requested\x18\b \x01(\x03R\x12rejectionRequested\x12/\n" +
+	"\x13rejection_available\x18\t \x01(\x03R\x12rejectionAvailable\"D\n" +
 	"\x13MissingResultReport\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
@@ -203,14 +230,16 @@ var file_ledger_ledgerpb_fenced_instance_proto_goTypes = []any{
 	(*FencedInstance)(nil),      // 0: umbra.ledger.FencedInstance
 	(*MissingResultReport)(nil), // 1: umbra.ledger.MissingResultReport
 	(v1.ReasonCode)(0),          // 2: umbra.v1.ReasonCode
+	(v1.Resource)(0),            // 3: umbra.v1.Resource
 }
 var file_ledger_ledgerpb_fenced_instance_proto_depIdxs = []int32{
 	2, // 0: umbra.ledger.FencedInstance.rejection_reason:type_name -> umbra.v1.ReasonCode
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: umbra.ledger.FencedInstance.rejection_resource:type_name -> umbra.v1.Resource
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_fenced_instance_proto_init() }

@@ -49,6 +49,21 @@ func (m *FencedInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RejectionAvailable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionAvailable))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RejectionRequested != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionRequested))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RejectionResource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionResource))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RejectionReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionReason))
 		i--
@@ -156,6 +171,15 @@ func (m *FencedInstance) SizeVT() (n int) {
 	}
 	if m.RejectionReason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionReason))
+	}
+	if m.RejectionResource != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionResource))
+	}
+	if m.RejectionRequested != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionRequested))
+	}
+	if m.RejectionAvailable != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionAvailable))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -330,6 +354,63 @@ func (m *FencedInstance) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectionReason |= v1.ReasonCode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectionResource", wireType)
+			}
+			m.RejectionResource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectionResource |= v1.Resource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectionRequested", wireType)
+			}
+			m.RejectionRequested = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectionRequested |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectionAvailable", wireType)
+			}
+			m.RejectionAvailable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectionAvailable |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -68,4 +68,5 @@ type Placer interface {
 	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (Placement, bool)
 	Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) *ledgerpb.Task
 	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
+	DecideOrRejectWithCause(now int64, task *ledgerpb.Task, cause Cause)
 }

@@ -62,7 +62,7 @@ func (m *Monitor) confirmAwaitedResult(now int64, old *ledgerpb.Task) {
 
 // AwaitResult gives task, a new record that has no time left to run its job, a collecting
 // instance if a silent cell may have its result. Otherwise it returns false and changes nothing.
-func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) bool {
+func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
 	if !ledger.IsStarted(task) && task.FencedInstance == nil {
 		return false
 	}
@@ -70,8 +70,9 @@ func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, reason umbrav1.Rea
 	if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
 		return false
 	}
-	if reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
-		fenced.RejectionReason = cmp.Or(fenced.RejectionReason, reason)
+	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && fenced.RejectionReason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
+		fenced.RejectionReason, fenced.RejectionResource = cause.Reason, cause.Resource
+		fenced.RejectionRequested, fenced.RejectionAvailable = cause.Requested, cause.Available
 	}
 	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
 	m.nameSilentPlatform(task.Decision)
@@ -143,7 +144,9 @@ func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledger
 	task := lifecycle.CopyTask(old)
 	lifecycle.ReleaseCell(now, task)
 	task.FencedInstance = nil
-	m.placer.DecideOrReject(now, task, cmp.Or(old.FencedInstance.RejectionReason, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	fenced := old.FencedInstance
+	reason := cmp.Or(fenced.RejectionReason, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
+	m.placer.DecideOrRejectWithCause(now, task, lifecycle.NewCause(reason, fenced.RejectionResource, fenced.RejectionRequested, fenced.RejectionAvailable))
 	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
