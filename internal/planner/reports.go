@@ -100,8 +100,8 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	gaps.RecordStart(task, min(now, cmp.Or(report.ExitedAt, now)), task.WorkDone/task.Spec.Power)
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
-	if !isCellAtFault {
+	isExcused := (report.Interrupted || report.IsTimedOut || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
+	if !isExcused {
 		block.exitCode = report.ExitCode
 		task.ExitCode, task.Failure = &block.exitCode, report.Failure
 		if report.ExitCode != 0 || report.Failure != "" || report.Interrupted {
@@ -111,9 +111,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		}
 	}
 	defer p.liveness.RecordJobOutcome(now, old, report)
-	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task, report) {
+	if isExcused || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task, report) {
 		lifecycle.RecordEngineFault(task, report.EngineFault)
-		if !isCellAtFault {
+		if !isExcused {
 			p.avoidFailedCell(now, task)
 		}
 		if !report.Interrupted {
@@ -121,7 +121,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		}
 		lifecycle.ReleaseCell(now, task)
 		task.FencedInstance = nil
-		if !isCellAtFault {
+		if !isExcused {
 			p.applyRetryPolicy(now, task, report)
 		}
 		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)

@@ -123,9 +123,8 @@ func (c *Cell) endCompletedWork(j *job) {
 		c.exitInstance(j, &ledgerpb.ExitReport{})
 		return
 	}
-	isAtLimit := !spec.MayOverrun && j.workDone >= spec.Power*spec.MaxDuration || ledgerTime+progressInterval >= spec.Deadline
-	if isAtLimit && !j.isPausedForMove() && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never) == 0 {
-		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec)})
+	if ledger.IsAtTimeLimit(spec, j.workDone, ledgerTime) && !j.isPausedForMove() && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never) == 0 {
+		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec), IsTimedOut: true})
 	}
 }
 

@@ -1458,6 +1458,8 @@ type ExitReport struct {
 	IsPlanned bool `protobuf:"varint,71,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	// With failure: the job was ended for exceeding Spec.memory_bytes.
 	IsOutOfMemory bool `protobuf:"varint,520,opt,name=is_out_of_memory,json=isOutOfMemory,proto3" json:"is_out_of_memory,omitempty"`
+	// With failure: the job was ended at the deadline or the max_duration that its cell knew.
+	IsTimedOut bool `protobuf:"varint,9,opt,name=is_timed_out,json=isTimedOut,proto3" json:"is_timed_out,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The agent that stored result has set its outputs_ahead_count. An earlier release has not, even if a later one reports its result.
@@ -1581,6 +1583,13 @@ func (x *ExitReport) GetIsPlanned() bool {
 func (x *ExitReport) GetIsOutOfMemory() bool {
 	if x != nil {
 		return x.IsOutOfMemory
+	}
+	return false
+}
+
+func (x *ExitReport) GetIsTimedOut() bool {
+	if x != nil {
+		return x.IsTimedOut
 	}
 	return false
 }
@@ -2678,7 +2687,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12 \n" +
 	"\vpaused_time\x18\xe0\x03 \x01(\x03R\n" +
 	"pausedTime\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xb2\x05\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xd4\x05\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2693,7 +2702,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12\x1d\n" +
 	"\n" +
 	"is_planned\x18G \x01(\bR\tisPlanned\x12(\n" +
-	"\x10is_out_of_memory\x18\x88\x04 \x01(\bR\risOutOfMemory\x12)\n" +
+	"\x10is_out_of_memory\x18\x88\x04 \x01(\bR\risOutOfMemory\x12 \n" +
+	"\fis_timed_out\x18\t \x01(\bR\n" +
+	"isTimedOut\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
 	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\x12*\n" +

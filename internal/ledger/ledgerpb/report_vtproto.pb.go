@@ -1598,6 +1598,16 @@ func (m *ExitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.IsTimedOut {
+		i--
+		if m.IsTimedOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Interrupted {
 		i--
 		if m.Interrupted {
@@ -3025,6 +3035,9 @@ func (m *ExitReport) SizeVT() (n int) {
 		}
 	}
 	if m.Interrupted {
+		n += 2
+	}
+	if m.IsTimedOut {
 		n += 2
 	}
 	l = len(m.SuspectedCellFault)
@@ -6497,6 +6510,26 @@ func (m *ExitReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Interrupted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimedOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimedOut = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedCellFault", wireType)
