@@ -210,7 +210,10 @@ def compute_held_power(task: Json, _: float) -> float:
 
 
 def compute_granted_power(task: Json, time: float) -> float:
-    """Adds the present power of a lease, which uses the quota that no reservation holds."""
+    """Adds the present power of a lease, which may use the quota of a reserved window until that begins."""
+    if task["state"] == "TASK_STATE_PENDING":
+        has_begun = any(parse_time(segment["start"]) <= time for segment in task.get("reservation", []))
+        return compute_held_power(task, time) if has_begun else 0
     segments = (segment for segment in task.get("lease", []) if parse_time(segment["start"]) <= time)
     leased = sum(segment.get("powerWatts", 0) for segment in segments if time < parse_time(segment["end"]))
     return compute_held_power(task, time) + float(leased)

@@ -560,6 +560,15 @@ class ChecksTest(unittest.TestCase):
             set_value(events, "finished.commit.time", f"2027-01-01T00:00:{end}Z")
             self.assertEqual(bool(find_violations("quotas", events)), is_violation)
 
+    def test_lease_uses_the_quota_of_a_window_only_until_that_begins(self) -> None:
+        events = build_events()
+        lessee = CAPPED_TASK | {"move": {}, "lease": [LEASE_SEGMENT | {"powerWatts": 48}]}
+        waiting = {"tenant": CAPPED_TENANTS[0], "requestId": "later", "state": "TASK_STATE_PENDING", "revision": "1"}
+        for second, is_violation in ((9, False), (2, True)):
+            window = {"spec": {"powerWatts": 890}, "reservation": [WINDOW_SEGMENT | {"start": format_time(second)}]}
+            set_value(events, "running.commit.tasks", [lessee, waiting | window])
+            self.assertEqual(bool(find_violations("quotas", events)), is_violation)
+
     def test_lost_occurrence_is_found_although_the_schedule_does_not_count_it(self) -> None:
         events = {name: event for name, event in build_schedule_events().items() if not name.startswith("final_4")}
         set_value(events, "schedule.schedule.runCount", "2")
