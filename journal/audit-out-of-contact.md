@@ -32,12 +32,12 @@ real inputs, connections or programs.
 
 These are fixed. No run showed a lost checkpoint, a wrong output or a metered excess.
 
-## Open
+## Two findings that were explained later
 
-Each was seen once, and has no reproduction.
-
-- `quotas`: a lease of 48 W went on for over a second after reservations had taken its tenant's quota (938 W of 900 W). Some of those were later windows, so the draw was within the quota.
-- `decision_contents`: a synthetic job whose stop went unanswered in a gap was rejected with `INSUFFICIENT_HEAT`, without quantities.
+- `quotas`: a lease of 48 W went on for over a second after reservations had taken its tenant's quota (938 W of 900 W). That was the check's error. With a quota of 100 W, an overrunning job of 48 W and a window of 90 W
+  that begins 8 s later, the lease ends exactly at the window's start, by design. The check now counts a window against leases only from its start, and against other reservations from its commit, as before.
+- `decision_contents`: a synthetic job whose stop went unanswered in a gap was rejected with `INSUFFICIENT_HEAT`, without quantities. A task that awaited a result from a silent cell had stored only the code
+  of its postponed rejection. It now stores the quantities too (`planner.TestRejectionAfterAwaitedResultKeepsItsQuantities`).
 
 ## Wrong guesses
 

@@ -1,0 +1,51 @@
+# The audit of 0.3.0
+
+## Problem
+
+Ground cells, imports and exports, ingest, orbit schedules, clock witnesses and block deltas had been tested only by their authors. The black-box audit had no schedules, and several of its rules had been loosened without a review.
+
+## Scripts on real processes
+
+| Feature | What was tried | Outcome |
+| --- | --- | --- |
+| Deltas and manifest format 3 | Six programs insert, delete, duplicate and flip bytes in sparse files of 0.3 to 80 MB, and check their digest at each resume. Five runs of 1 to 3 minutes, with 0 to 3 ground cells, drains, resets, wipes, damaged packs, handoffs, and gaps of both links | All 30 results equal a run outside Umbra, after up to eight resumes |
+| S3 and pipes | MinIO; empty, gzip-encoded and 70 MB objects, odd names, truncated archives; a holder or a server killed during the transfer | No wrong byte. A truncated archive is stored, and fails each task that names it, with that cause |
+| Ingest | Twelve files in a gap, with a reset, and a failover at contact; one file on three cells at once; `--platform-only` through a loss and drains | Each artifact has one run, with the right digest. Ten labels were staged, and refused only at contact |
+| Ground cells | Downloads and uploads in gaps; all three dead; a crosslink gap; drains; restarts with the wrong flag | Two stalls, below |
+| Orbit schedules | Five orbits of three platforms, a failover every 10 s, and a gap of almost two orbits | One run for each orbit |
+| Clock witnesses | All servers an hour ahead for 45 s, with a killed, paused or transferred leader, restarted agents, two shards, or only a ground cell in contact | No task expired, and no schedule ran early |
+
+Imports from a registry were not tried.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| The drain of the last ground cell never ended | A result kept its ground copy until another ground cell was designated | A cell that leaves service releases it. The copy returns with a ground cell |
+| An upload whose three cells fell silent failed on every repetition, although others were connected | Only a commit replaced silent replicas, and that needs one cell that takes the data | A repeated upload moves if connected cells can complete it. Otherwise it keeps its staged parts for the next contact |
+| A task whose deadline or `max_duration` was raised in a gap failed at the old limit | The cell enforces what it knows, and the ledger took that for the job's fault. The audit's `time_limits` found it in contact, 120 ms before the old deadline | The job restarts without using an attempt. Refusing updates in a gap would have left the race in contact |
+
+## The audit's new rules
+
+A schedule on an interval of 2 s and one on artifacts run through every fault, and are replaced every few seconds. Each occurrence must have one whole run, from one definition. A webhook, whose receiver
+refuses a tenth of the requests, must get the end of each of their tasks under one ID.
+
+A review found five exceptions too wide. Each now has a planted violation just outside it.
+
+| Rule | Excused before | Excuses now |
+| --- | --- | --- |
+| `starts` | Any start on a draining cell that ever had a maintenance | A window that was reserved before the drain of that maintenance |
+| `completion` | "Did not exit" for any job; any end of two canaries of a gap | Only for programs; a cancellation for one, and a missed deadline for the other only in a disturbed or unplanned gap |
+| `limit_cuts` | Any limit in a gap | The highest true limit since the last contact |
+| `stage_starts` | A dependency without a recorded exit | Nothing: the time of its success replaces the event |
+
+## What the audit does not check
+
+Compared with P1 to P5 and the rules of [Guarantees](../docs/guarantees.md):
+
+- P5 under a partition between servers. It pauses and kills them; the scenario runs cut their links.
+- `silent_slowdown`, the comparison of quantities in `false_reason`, and `ledger_time` against real time.
+- `unverified_copy`, since verification is not visible from outside. It damages and wipes disks, and compares results.
+- Ground cells, ingest, orbit schedules and wrong clocks, which only the scripts above covered.
+
+## Wrong guesses
+
+- Two runs on 4 cores of a host with a load average of 300 to 2,400 reported refused submissions, unfinished cohorts and slow repair. Calls took 1.3 s on average. The audit needs the 8 cores that its README names.
