@@ -70,7 +70,7 @@ func computeContinuationWork(now int64, task *ledgerpb.Task) int64 {
 }
 
 // newContinuationDemand returns the demand of a started task on its own cell.
-// Near the deadline, its padding gives way.
+// Near the deadline, its padding gives way. No profile fits the demand of a job that is frozen for a save.
 func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
 	work := computeContinuationWork(now, task)
@@ -87,6 +87,9 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	}
 	if spec.ForbidSuspension {
 		demand.LatestStart = demand.Start
+		if preemption.IsFrozenForSave(p.state.Task(task.Id)) {
+			demand.LatestStart = 0
+		}
 	}
 	return demand
 }

@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -114,11 +112,17 @@ func TestJobThatForbidsSuspensionSavesAfterACutHasStoppedIt(t *testing.T) {
 
 	s.publish("p0-c0", 500)
 
-	var violation error
-	if task := s.tasks["job"]; task.Move == nil {
-		violation = fmt.Errorf("task = %v, expected a save", task)
-	}
-	require.ExpectedFailure(t, "eviction-omits-save", violation)
+	s.expectSave("job")
+	s.publish("p0-c0", 2000)
+	s.advance(2 * second)
+	expectEqual(t, "power of the frozen job", s.sumPower("job"), 0)
+	s.execute(newMoveFailureCommand(s.tasks["job"]))
+	expectEqual(t, "whether the instance has ended after a failed save", s.tasks["job"].Epoch > 1, true)
+}
+
+func newMoveFailureCommand(task *pb.Task) *pb.Command {
+	report := &pb.MoveFailureReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: task.Epoch}, MoveAttempt: task.Move.Attempt}
+	return &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_MoveFailure{MoveFailure: report}}}}
 }
 
 func TestMovingJobSavesFirstIfItsTargetEvictsAJob(t *testing.T) {

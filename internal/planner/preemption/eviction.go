@@ -86,15 +86,25 @@ func ScheduleEviction(task *ledgerpb.Task, claim Claim) {
 	task.Eviction = claim.newEviction(GetReleaseTime(task), true)
 }
 
-// WithdrawPower takes the whole profile from task, a new record, and decides it. An instance stays on its cell if it may be suspended.
+// WithdrawPower takes the whole profile from task, a new record, and decides it. An instance stays on its cell if it may be suspended, or until it has saved.
 func WithdrawPower(now int64, task *ledgerpb.Task, claim Claim) {
-	if !ledger.IsStarted(task) || task.Spec.ForbidSuspension && !ledger.HasJobExited(task) {
+	if !ledger.IsStarted(task) || isFencedWithoutPower(now, task) {
 		Evict(now, task, claim)
 		return
 	}
 	lifecycle.ReplaceProfile(now, task, nil)
 	RecordClaim(now, task, claim)
 	DeferOrStop(now, task, claim)
+}
+
+// isFencedWithoutPower reports whether the task's instance ends as soon as it loses its profile: its job may not be suspended, and cannot save while it is frozen.
+func isFencedWithoutPower(now int64, task *ledgerpb.Task) bool {
+	return task.Spec.ForbidSuspension && !ledger.HasJobExited(task) && (!CanSave(now, task) || !ledger.CanSaveAtAnyTime(task))
+}
+
+// IsFrozenForSave reports whether the job of task, which may be nil, has lost its profile although it may not be suspended. It never resumes in that instance.
+func IsFrozenForSave(task *ledgerpb.Task) bool {
+	return ledger.IsStarted(task) && task.Spec.ForbidSuspension && task.Eviction != nil && len(ledger.GetProfile(task)) == 0
 }
 
 // Evict takes the profile and the footprint from task, a new record, and decides it. An instance is fenced, through a stop if possible.

@@ -351,7 +351,7 @@ func (c *Plan) reviseCandidate(candidate *candidateTask) *ledgerpb.Task {
 	c.budget.RemoveProfile(candidate.profile)
 	claim := c.newClaim(lifecycle.FindShortfall(&c.budget, candidate.original[0].Start, task))
 	c.budget.AddProfile(candidate.profile)
-	if !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension && !ledger.HasJobExited(task) {
+	if !candidate.isRunning || len(candidate.profile) == 0 && isFencedWithoutPower(c.now, task) {
 		Evict(c.now, task, claim)
 		return task
 	}

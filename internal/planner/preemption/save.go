@@ -124,6 +124,9 @@ func computeSignalTime(link Link, now int64, task *ledgerpb.Task, stateBytes int
 	if spec.Exec == nil || lifecycle.ComputeUncoveredWork(task) == 0 {
 		return 0
 	}
+	if IsFrozenForSave(task) {
+		return now
+	}
 	signalAt := int64(timeline.Forever)
 	if canHandleSignal && (task.Lease == nil || fenceTime != timeline.Forever || ledger.SavesOnStopSignal(task)) {
 		signalAt = profileEnd - spec.StopGracePeriod
