@@ -43,6 +43,9 @@ func upgradeLifecycle(task *ledgerpb.Task) {
 	case cause != ledgerpb.EvictionCause_EVICTION_CAUSE_QUOTA || task.StartedAt != 0:
 		task.Eviction = newLegacyEviction(task, decision, cause)
 	}
+	if move := task.Move; move != nil {
+		move.IsEvacuation = move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	}
 	if task.LegacyHasLostOverrun && task.Spec != nil {
 		task.EstimatedDuration = 2 * (task.Spec.Duration + OverrunGrace)
 	}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -25,7 +24,7 @@ func (p *Planner) abortLateRebalancing(now int64, old *ledgerpb.Task) {
 // mayAbortRebalancing reports whether the task is suspended, and moves only because its cell could not cover it.
 // An instance that has got its stop signal cannot finish the task, so its move must continue.
 func mayAbortRebalancing(task *ledgerpb.Task) bool {
-	return task.Move.GetReason() == umbrav1.ReasonCode_REASON_CODE_REBALANCED && task.Move.Target != "" &&
+	return task.Move.GetTarget() != "" && !task.Move.IsEvacuation &&
 		needsWaiter(task) && (task.Spec.StopSignal == "" || wasDeferredBeforeMove(task))
 }
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -163,7 +162,7 @@ func mayResumeDuringMove(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	if !ledger.SavesOnStopSignal(task) {
-		return move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+		return move.IsEvacuation
 	}
 	// The signal follows the staging, whose end the ledger does not record.
 	mayBeInGrace := now < move.StartedAt+task.Spec.StopGracePeriod || ledger.RequiresStaging(task)

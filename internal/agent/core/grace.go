@@ -1,7 +1,6 @@
 package core
 
 import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
@@ -81,7 +80,7 @@ const (
 // slack of a restart from the job's last checkpoint. A job without such slack by its declaration may need less, and must not wait.
 func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
 	task, record := j.task, c.backfill.record
-	isDrain := task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED && task.Move.Target != "" && record.GetDraining()
+	isDrain := task.Move.IsEvacuation && task.Move.Target != "" && record.GetDraining()
 	isHealthy := !record.GetTelemetry().GetDegraded() && !record.GetAgent().GetSensorLost() && !ledger.IsQuarantined(record)
 	if !isDrain || !isHealthy || task.Spec.ForbidSuspension || !ledger.SavesOnStopSignal(task) || ledger.IsOverrunning(task) {
 		return 0

@@ -113,7 +113,7 @@ func TestGracePeriodContinuesAfterACutThatOutlastsThePrecopy(t *testing.T) {
 // cutDuringDrain takes the reservation of a program 4 s into a grace period of 30 s, and returns it too.
 func (h *harness) cutDuringDrain(modify func(*pb.Task, *pb.Cell)) (*pb.Task, []*pb.Segment) {
 	task := h.startSignalledMove(func(task *pb.Task) { task.Spec.StopGracePeriod, task.Spec.Deadline = 30*second, 2*hour })
-	task.Move.Reason = umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	task.Move.IsEvacuation = true
 	h.put(task)
 	h.elapse(4 * second)
 	reservation, record := task.Reservation, &pb.Cell{Draining: true}

@@ -2789,9 +2789,11 @@ type Decision struct {
 	// The group of a task that was rejected because its platforms have no cell in that group's shard.
 	ConfiningGroup string `protobuf:"bytes,260,opt,name=confining_group,json=confiningGroup,proto3" json:"confining_group,omitempty"`
 	// With REASON_CODE_REQUIREMENTS_UNMET, the result of ledger.DescribeRequirements.
-	Requirements  string `protobuf:"bytes,520,opt,name=requirements,proto3" json:"requirements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Requirements string `protobuf:"bytes,520,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	// The task may be the first stage of a pipeline, and is placed only once its consumers have had time to arrive.
+	AwaitsConsumers bool `protobuf:"varint,600,opt,name=awaits_consumers,json=awaitsConsumers,proto3" json:"awaits_consumers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2962,6 +2964,13 @@ func (x *Decision) GetRequirements() string {
 		return x.Requirements
 	}
 	return ""
+}
+
+func (x *Decision) GetAwaitsConsumers() bool {
+	if x != nil {
+		return x.AwaitsConsumers
+	}
+	return false
 }
 
 // DecisionChange is one difference between the request and the grant.
@@ -3278,8 +3287,9 @@ type Move struct {
 	Chain     []string `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
 	StartedAt int64    `protobuf:"varint,6,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// The planner aborts or renews the move at this time.
-	ExpiresAt int64         `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	Reason    v1.ReasonCode `protobuf:"varint,8,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// What the decision at the handoff tells the tenant. No code branches on it.
+	Reason v1.ReasonCode `protobuf:"varint,8,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
 	// If nonzero, the job is paused by this time even if Spec.stop_grace_period has not passed.
 	GraceDeadline int64 `protobuf:"varint,9,opt,name=grace_deadline,json=graceDeadline,proto3" json:"grace_deadline,omitempty"`
 	// The source is failing, so the handoff does not wait until the target has staged the task's inputs.
@@ -3288,7 +3298,9 @@ type Move struct {
 	// in transit. It therefore receives no version while it unpacks, and unpacks after the handoff if skips_staging is set.
 	SharesStorage bool `protobuf:"varint,151,opt,name=shares_storage,json=sharesStorage,proto3" json:"shares_storage,omitempty"`
 	// As Task.device_mask, on target.
-	DeviceMask    uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
+	DeviceMask uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
+	// The job leaves because its cell is drained or failing, and not for lack of capacity there.
+	IsEvacuation  bool `protobuf:"varint,600,opt,name=is_evacuation,json=isEvacuation,proto3" json:"is_evacuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3405,6 +3417,13 @@ func (x *Move) GetDeviceMask() uint64 {
 		return x.DeviceMask
 	}
 	return 0
+}
+
+func (x *Move) GetIsEvacuation() bool {
+	if x != nil {
+		return x.IsEvacuation
+	}
+	return false
 }
 
 // Object is replicated data in the cells' chunk stores: the checkpoint or
@@ -5500,7 +5519,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
 	"avoidUntil\x12!\n" +
 	"\ffailed_cells\x18\x05 \x03(\tR\vfailedCells\x12'\n" +
-	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\x8b\x06\n" +
+	"\x0fsuspected_count\x18\x06 \x01(\rR\x0esuspectedCount\"\xb7\x06\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -5526,7 +5545,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\x12/\n" +
 	"\averdict\x18x \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12(\n" +
 	"\x0fconfining_group\x18\x84\x02 \x01(\tR\x0econfiningGroup\x12#\n" +
-	"\frequirements\x18\x88\x04 \x01(\tR\frequirements\"r\n" +
+	"\frequirements\x18\x88\x04 \x01(\tR\frequirements\x12*\n" +
+	"\x10awaits_consumers\x18\xd8\x04 \x01(\bR\x0fawaitsConsumers\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +
@@ -5558,7 +5578,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xaf\x03\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xd5\x03\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -5574,7 +5594,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rskips_staging\x18\x96\x01 \x01(\bR\fskipsStaging\x12&\n" +
 	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
-	"deviceMask\"\x86\a\n" +
+	"deviceMask\x12$\n" +
+	"\ris_evacuation\x18\xd8\x04 \x01(\bR\fisEvacuation\"\x86\a\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +

@@ -77,7 +77,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		// unless that would save none of its work. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
 		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
 		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
-		if canMove && m.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
+		if canMove && m.beginMove(now, task, target, &ledgerpb.Move{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, IsEvacuation: true}, nil) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
 			m.searchRetryTimes[task.Id] = now + moveRetryDelay

@@ -75,6 +75,11 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 // move only saves the task's state. displaced holds the next revisions of the tasks
 // that it preempts on target, which commit only with the move. It reports whether the move has begun.
 func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, reason umbrav1.ReasonCode, displaced ...*ledgerpb.Task) bool {
+	return m.beginMove(now, old, target, &ledgerpb.Move{Reason: reason}, displaced)
+}
+
+// beginMove is StartMove for move, a new record that has only its reason and IsEvacuation.
+func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, move *ledgerpb.Move, displaced []*ledgerpb.Task) bool {
 	if now >= old.Spec.Deadline || ledger.AwaitsStart(old, now) || ledger.IsBlocked(old) {
 		return false
 	}
@@ -83,7 +88,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	}
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
-	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
+	move.Attempt, move.StartedAt, move.ExpiresAt = transaction.Sequence, now, now+minMoveTimeout
 	task.Move, move.SkipsStaging = move, m.mustSkipStaging(task)
 	if target.Cell != nil {
 		move.Target, move.Reservation = target.Cell.Record.Name, target.Profile

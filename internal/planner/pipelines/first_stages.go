@@ -19,7 +19,7 @@ func computeCompletionTime(task *ledgerpb.Task) int64 {
 
 // IsAwaitingConsumers reports whether the task's decision is that of DeferForConsumers.
 func IsAwaitingConsumers(task *ledgerpb.Task) bool {
-	return task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_AWAITING_PIPELINE && task.Cell == ""
+	return task.Decision.GetAwaitsConsumers()
 }
 
 // ShouldAwaitConsumers reports whether task, a new record with a group, has no dependency and
@@ -37,6 +37,7 @@ func (m *Manager) ShouldAwaitConsumers(now int64, task *ledgerpb.Task) bool {
 // DeferForConsumers gives task, a new record, the decision with which it waits.
 func DeferForConsumers(now int64, task *ledgerpb.Task) {
 	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_AWAITING_PIPELINE})
+	task.Decision.AwaitsConsumers = true
 	task.Decision.WindowStart = max(GetEarliestRelease(task), task.Spec.EarliestStart)
 	task.Decision.WindowEnd = task.Decision.WindowStart + ledger.GetExpectedDuration(task)
 }

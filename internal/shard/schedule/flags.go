@@ -3,7 +3,6 @@ package schedule
 import (
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -93,5 +92,5 @@ func (t *FlagTracker) countMove(platform string, delta int, notify func(platform
 
 // isEvacuating reports whether the task, which may be nil, is copying its state off a failing or drained cell.
 func isEvacuating(task *ledgerpb.Task) bool {
-	return len(task.GetMove().GetChain()) > 0 && task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+	return len(task.GetMove().GetChain()) > 0 && task.Move.IsEvacuation
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -19,7 +18,7 @@ func TestPlatformsYieldToMoveOfOnlyCopy(t *testing.T) {
 		{nil, nil},
 	} {
 		task := &ledgerpb.Task{Id: 1, Cell: "a", Move: &ledgerpb.Move{
-			Attempt: uint64(attempt + 1), Chain: step.chain, Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED,
+			Attempt: uint64(attempt + 1), Chain: step.chain, IsEvacuation: true,
 		}}
 
 		tracker.Observe(&ledger.Change{
