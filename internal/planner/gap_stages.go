@@ -139,6 +139,23 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			}
 		}
 	}
+	// The index lacks a stage that this transaction dispatches. It stays as it was.
+	for _, stage := range transaction.Tasks {
+		if endsProducer(transaction, stage) && !ledger.IsStarted(p.state.Task(stage.Id)) {
+			old := p.state.Task(stage.Id)
+			stage.Reset()
+			lifecycle.CopyTaskTo(stage, old)
+		}
+	}
+}
+
+// endsProducer reports whether the transaction ends an instance that stage follows.
+func endsProducer(transaction *ledgerpb.Transaction, stage *ledgerpb.Task) bool {
+	return slices.ContainsFunc(ledger.GetProducers(stage), func(producer *ledgerpb.Producer) bool {
+		return slices.ContainsFunc(transaction.Tasks, func(task *ledgerpb.Task) bool {
+			return task.Id == producer.TaskId && (task.Epoch != producer.Epoch || !ledger.IsStarted(task))
+		})
+	})
 }
 
 // mayRecallStage reports whether the job of a dispatched stage is known not to have begun.

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -58,4 +59,22 @@ func TestProducerCommitsAlthoughItsStageNamesAnotherEpoch(t *testing.T) {
 
 	s.expectStatus("stage0", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "whether the stage has lost its epoch", s.tasks["stage1"].Epoch > stage.Epoch, true)
+}
+
+func TestStageIsNotDispatchedByATransactionThatEndsItsProducer(t *testing.T) {
+	s := newShardWithDispatchedStages(t)
+	profile := lifecycle.AppendGrants(nil, s.tasks["stage2"].Reservation, s.now)
+	requeueTask := func(requestID string) *pb.Task {
+		return s.planner.Requeue(s.now, s.tasks[requestID], umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+	}
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, requeueTask("stage2")))
+	s.collectChanges()
+	stage := lifecycle.CopyTask(s.tasks["stage2"])
+	s.planner.applyNomination(s.now, stage, &nomination{cell: s.planner.fleet.cells.Get("p0-c0"), profile: profile, cause: taskUpdated})
+
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, requeueTask("stage0"), stage))
+	s.collectChanges()
+
+	s.expectStatus("stage1", pb.Status_STATUS_PENDING)
+	s.expectStatus("stage2", pb.Status_STATUS_PENDING)
 }
