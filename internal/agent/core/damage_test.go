@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -92,5 +94,26 @@ func TestDamagedHoldersRepairEachOther(t *testing.T) {
 
 	if !operation.IsSalvage || !slices.Equal(operation.Cells, []string{"b", "a"}) || !takeReport(h, (*pb.Report).GetCopy).Verified {
 		t.Errorf("fetch = %+v, expected a salvage from the two former holders, and then a verified copy", operation)
+	}
+}
+
+func TestLossIsReportedAlthoughTheDiskIsSlowerThanTheScrub(t *testing.T) {
+	const objectCount = 12
+	h := newDisconnectedHarness(t, core.Config{ScrubInterval: objectCount * second})
+	var records []proto.Message
+	for id := range uint64(objectCount) {
+		records = append(records, newObject(1+id, newContent(1, 1)))
+	}
+	h.connect(records...)
+	h.elapse(objectCount * second / 2)
+	lost := h.complete(core.OperationCheck, core.Result{Status: core.StatusLost})
+
+	h.elapse(objectCount * second)
+	for range objectCount - 1 {
+		h.complete(core.OperationCheck, core.Result{})
+	}
+
+	if report := takeReport(h, (*pb.Report).GetCopy); report.ObjectId != lost.ID || report.Verified {
+		t.Errorf("report = %v, expected the loss of object %d", report, lost.ID)
 	}
 }
