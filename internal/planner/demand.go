@@ -35,8 +35,10 @@ func computeWork(spec *ledgerpb.Spec, duration int64) int64 {
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
 	spec, padding := task.Spec, lifecycle.GetPaddingTime(task)
 	slack := max(0, spec.Deadline-now-remainingWork/spec.Power)
+	start, latestStart := max(now, spec.EarliestStart), max(now, spec.Deadline-lifecycle.RejectionMargin)
 	if ledger.IsOverrunning(task) && !ledger.IsStarted(task) {
 		padding += lifecycle.MinOverrunStep // The instance spends half of a short lease on its next save.
+		latestStart = start                 // A window would outrank the leases, so two overruns would evict each other in turn.
 	}
 	if ledger.IsStarted(task) {
 		padding -= max(0, lifecycle.ProfilePadding-slack/2)
@@ -48,7 +50,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	padding += min(p.limitPadding(task, p.margins.GetExtraPadding(spec)), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
-		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-lifecycle.RejectionMargin), End: spec.Deadline - margin,
+		Start: start, LatestStart: latestStart, End: spec.Deadline - margin,
 		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
 }

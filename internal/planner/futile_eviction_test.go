@@ -114,3 +114,19 @@ func TestSuspendedJobTakesNoLeaseThatAWindowWouldEnd(t *testing.T) {
 
 	expectEqual(t, "scheduled eviction", ledger.HasScheduledEviction(s.tasks["job"]), false)
 }
+
+func TestBorrowerThatCannotWaitRunsUntilItsEviction(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("owner", 1500, 10*minute, 20*minute)
+	s.reportNeed("owner", 600)
+	s.submit("borrower", 1000, 10*second, 12*second, withMemory(cellMemory/4))
+	s.advance(7 * second)
+	s.expectBorrowing("borrower", true)
+
+	s.submit("window", 100, minute, minute+2300, asCritical, withMemory(cellMemory), startingAt(s.now+2*second))
+	s.advance(second)
+	s.cancel("window")
+	s.advance(3 * second)
+
+	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}

@@ -136,3 +136,32 @@ func TestMovingJobSavesFirstIfItsTargetEvictsAJob(t *testing.T) {
 	s.awaitSave("job", 3*second)
 	s.expectFirstInstanceRunning("other/victim")
 }
+
+func TestWaitingOverrunReservesNoWindowThatEvictsAnotherOverrun(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for _, requestID := range []string{"first", "second"} {
+		s.submit(requestID, 100, second, hour, mayOverrun, withMemory(cellMemory), func(spec *pb.Spec) { spec.MaxAttempts = 2 })
+		s.advanceEndless(requestID, 3*second)
+		s.saveProgress(requestID)
+	}
+	s.submit("other", 100, 5*second, hour, withMemory(cellMemory))
+	s.advanceEndless("", 6*second)
+	epochSum := s.tasks["first"].Epoch + s.tasks["second"].Epoch
+
+	s.advanceOverruns(longRunTime, 30*second)
+
+	expectEqual(t, "sum of the epochs", s.tasks["first"].Epoch+s.tasks["second"].Epoch, epochSum)
+	expectEqual(t, "power", s.sumPower(""), 100)
+}
+
+func TestWindowWithSlackMovesBehindAnotherForTheSaveOfAnOverrun(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 10*second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory/2), onPlatform("p0"))
+	start := s.now + 11500
+	s.submit("window", 100, 2*second, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+	s.submit("next", 100, minute, hour, withMemory(cellMemory/2), onPlatform("p0"), startingAt(start+3*second))
+
+	s.advanceEndless("job", 13*second)
+
+	s.expectFirstInstanceRunning("job")
+}

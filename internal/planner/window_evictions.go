@@ -77,7 +77,7 @@ func (p *Planner) postponeWindow(now int64, old, booking *ledgerpb.Task) (revisi
 		demand := p.newCellDemand(now, booking, cell)
 		demand.Start = start
 		profile, isFound := p.fitProfile(now, booking, cell, &demand)
-		if isFound && start > booking.Reservation[0].Start && profile[0].Start <= saveEnd {
+		if isFound && start > booking.Reservation[0].Start {
 			postponed := lifecycle.CopyTask(booking)
 			cause, _ := lifecycle.ToCause(p.computeFootprint(booking, cell).FindShortfall(cell.GetVacancy()))
 			p.assignProfile(now, postponed, cell, profile)

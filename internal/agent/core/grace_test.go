@@ -156,7 +156,7 @@ func TestEvacuationStopsWaitingForPower(t *testing.T) {
 			task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
 		}, 100},
 		"move has no target":    {func(task *pb.Task, _ *pb.Cell) { task.Move.Target = "" }, 100},
-		"move is a rebalancing": {func(task *pb.Task, _ *pb.Cell) { task.Move.Reason = umbrav1.ReasonCode_REASON_CODE_REBALANCED }, 100},
+		"move is a rebalancing": {func(task *pb.Task, _ *pb.Cell) { task.Move.IsEvacuation = false }, 100},
 		"cell is degraded":      {func(_ *pb.Task, cell *pb.Cell) { cell.Telemetry = &pb.Telemetry{Degraded: true} }, 100},
 		"maintenance starts after 30 s": {func(_ *pb.Task, cell *pb.Cell) {
 			cell.MaintenanceWindows = []*pb.MaintenanceWindow{{Start: 34 * second, End: hour}}

@@ -38,7 +38,11 @@ func NewLeaseDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 // allotBorrowedPower sets the profile of a borrowing occupant: its present one if that still fits and covers its work, or else another, or none.
 func (r *reconciliation) allotBorrowedPower(o *occupant) {
 	task := o.task
-	end := min(o.releaseAt, task.Lease.ExpiresAt)
+	end := task.Lease.ExpiresAt
+	if canAwaitProfile(r.now, task) {
+		// Any other runs until its eviction, since the window may not begin.
+		end = min(end, o.releaseAt)
+	}
 	o.profile = lifecycle.AppendGrants(nil, task.Lease.Segments, r.now)
 	for _, grant := range o.profile {
 		grant.Load = ledger.GetNeededLoad(task, grant.Load)
@@ -62,10 +66,15 @@ func (r *reconciliation) allotBorrowedPower(o *occupant) {
 			o.profile, o.powerClaim = nil, cmp.Or(o.powerClaim, Claim{Cause: CauseExpiry, Report: lifecycle.FindShortfall(&r.budget, r.now, task)})
 		}
 	}
-	if len(o.profile) > 0 && task.Move == nil {
+	if len(o.profile) > 0 && getEnd(o.profile) <= o.releaseAt && task.Move == nil {
 		o.releaseAt = timeline.Forever // The job is planned to exit before any window needs its footprint.
 	}
 	r.addLease(o)
+}
+
+// canAwaitProfile reports whether the task would be deferred, and not stopped, if it lost its profile at now.
+func canAwaitProfile(now int64, task *ledgerpb.Task) bool {
+	return now+max(lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power, maxReportDelay+lifecycle.RejectionMargin) < task.Spec.Deadline
 }
 
 // addLease takes what the occupant needs of its profile from the budget.
