@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // longRunTime is a run time that no job of these tests reaches.
@@ -164,4 +167,18 @@ func TestWindowWithSlackMovesBehindAnotherForTheSaveOfAnOverrun(t *testing.T) {
 	s.advanceEndless("job", 13*second)
 
 	s.expectFirstInstanceRunning("job")
+}
+
+func TestJobGetsItsGracePeriodAlthoughAPostponedJobResumesAsItBeginsToOverrun(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("postponed", 1500, 10*minute, hour, asBatch, onPlatform("p0"))
+	s.submit("other/job", 1500, 10*second, hour, asCritical, mayOverrun, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+
+	s.awaitSave("other/job", 12*second)
+
+	var violation error
+	if task := s.tasks["other/job"]; lifecycle.GetReservationEnd(task) < task.Move.StartedAt+task.Spec.StopGracePeriod {
+		violation = fmt.Errorf("task = %v, expected power for its grace period", task)
+	}
+	require.ExpectedFailure(t, "eviction-omits-save", violation)
 }

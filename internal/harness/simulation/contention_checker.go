@@ -182,7 +182,7 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 	if lostTime <= 0 || task.Spec.Deadline-c.shard.time < maxSaveTime {
 		return
 	}
-	if epoch := c.histories[task.Id].shortenedEpoch; epoch != 0 && epoch == stopped.task.Epoch || c.hasUrgentHigherRank(stopped) || c.isDisplacedOverrun(stopped) {
+	if epoch := c.histories[task.Id].shortenedEpoch; epoch != 0 && epoch == stopped.task.Epoch || c.hasUrgentHigherRank(stopped) {
 		cluster.counters["saves shortened by a higher rank"]++
 		return
 	}
@@ -192,12 +192,12 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 
 // hasUrgentHigherRank reports whether a competitor of the job may shorten its save.
 func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
-	return c.hasCompetitor(stopped, func(other *ledgerpb.Task) bool { return c.mayShortenSave(other, stopped) })
-}
-
-// isDisplacedOverrun reports whether the job overruns beside a reservation, which need not wait for its save.
-func (c *contentionChecker) isDisplacedOverrun(stopped *job) bool {
-	return c.isOverrunning(stopped) && c.hasCompetitor(stopped, func(other *ledgerpb.Task) bool { return c.shard.hasReservation(other) || other.Move != nil })
+	for _, other := range c.shard.liveTasks {
+		if other.Id != stopped.task.Id && c.sharesBudget(other, stopped.task) && c.mayShortenSave(other, stopped) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *contentionChecker) isOverrunning(instance *job) bool {
@@ -205,26 +205,17 @@ func (c *contentionChecker) isOverrunning(instance *job) bool {
 	return spec.MayOverrun && instance.runTime+programInterval >= time.Duration(spec.Duration)*time.Millisecond
 }
 
-// hasCompetitor reports whether a live task that satisfies isIncluded shares a budget with the job.
-func (c *contentionChecker) hasCompetitor(instance *job, isIncluded func(*ledgerpb.Task) bool) bool {
-	for _, other := range c.shard.liveTasks {
-		if other.Id != instance.task.Id && c.sharesBudget(other, instance.task) && isIncluded(other) {
-			return true
-		}
-	}
-	return false
-}
-
 // mayShortenSave reports whether other may outrank the job, and cannot wait for its save.
 // The checker does not compute shares, so either of two tenants' tasks, or of two critical ones, may have the higher class.
 func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
 	task := c.shard.liveTasks[stopped.task.Id]
-	if c.isOverrunning(stopped) && !c.shard.hasReservation(other) {
+	hasLeaseRank := c.isOverrunning(stopped) || task.Lease != nil
+	if hasLeaseRank && !c.shard.hasReservation(other) {
 		return false
 	}
 	history := c.histories[other.Id]
 	hasStartedEarlier := history.instance != nil && history.firstStartedAt < c.histories[task.Id].firstStartedAt
-	mayOutrank := c.isOverrunning(stopped) || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
+	mayOutrank := hasLeaseRank || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
 	end := other.Spec.Deadline
 	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {
 		end = min(end, windows[0].Start)

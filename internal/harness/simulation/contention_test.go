@@ -65,6 +65,13 @@ func (f contentionFixture) stopJobFor(priority umbrav1.Priority, deadline int64)
 	f.checkSaveTime(f.job)
 }
 
+// stopLeaseFor stops the job, which overruns on a lease or borrows one, beside the reservation of a batch task.
+func (f contentionFixture) stopLeaseFor(isOverrun bool, deadline int64) {
+	f.job.task.Lease, f.job.task.Spec.MayOverrun, f.job.runTime = &ledgerpb.Lease{IsBorrowed: !isOverrun}, isOverrun, 12*time.Second
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, deadline).Reservation = []*ledgerpb.Segment{{End: deadline}}
+	f.checkSaveTime(f.job)
+}
+
 // commitRevision commits the result of edit on a copy of the record with requestID.
 func (f contentionFixture) commitRevision(requestID string, edit func(*ledgerpb.Task)) {
 	old := f.shard.findTask(requestID)
@@ -187,6 +194,10 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"rejection of a former overrun":    {func(f contentionFixture) { f.rejectRequeuedOverrun(12_000) }, "rank:"},
 		"stop for an urgent higher rank":   {func(f contentionFixture) { f.stopJobFor(critical, 15_000) }, ""},
 		"stop for a rank that can wait":    {func(f contentionFixture) { f.stopJobFor(critical, 60_000) }, "save time:"},
+		"overrun yields to an urgent task": {func(f contentionFixture) { f.stopLeaseFor(true, 15_000) }, ""},
+		"overrun yields without urgency":   {func(f contentionFixture) { f.stopLeaseFor(true, 60_000) }, "save time:"},
+		"borrower yields to urgency":       {func(f contentionFixture) { f.stopLeaseFor(false, 15_000) }, ""},
+		"borrower yields without urgency":  {func(f contentionFixture) { f.stopLeaseFor(false, 60_000) }, "save time:"},
 		"stop for a lower rank":            {func(f contentionFixture) { f.stopJobFor(batch, 15_000) }, "save time:"},
 		"ignored stop signal":              {func(f contentionFixture) { f.stopJobAfterSignal(2 * time.Second) }, ""},
 		"shortened grace period":           {func(f contentionFixture) { f.stopJobAfterSignal(time.Second) }, "save time:"},
