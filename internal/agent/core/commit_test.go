@@ -165,7 +165,7 @@ func TestOverrunningProgramIsEndedWithItsResult(t *testing.T) {
 	h.elapse(100)
 	h.capture(core.PurposeResult)
 	h.replicate("a", "b")
-	if exit := takeReport(h, (*pb.Report).GetExit); !strings.Contains(exit.Failure, "max_duration=10s") || exit.Result == nil {
+	if exit := takeReport(h, (*pb.Report).GetExit); !strings.Contains(exit.Failure, "max_duration=10s") || !exit.IsTimedOut || exit.Result == nil {
 		t.Errorf("exit = %v, expected an overrun with a result", exit)
 	}
 }
