@@ -169,6 +169,7 @@ These describe the commits that they name.
 | Every figure of 0.2.0 | [measurements-0.2.0](measurements-0.2.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 | Whether the checks that were loosened before 0.3.0 may stay | [review-of-loosened-checks](review-of-loosened-checks.md) |
+| Causes of flaky tests | [flaky-tests](flaky-tests.md) |
 | Why fault runs failed on a busy host | [starved-program-runs](starved-program-runs.md) |
 | Leads on inputs and guards | [leads-inputs](leads-inputs.md) |
 | Leads on the ledger and on several shards | [leads-shards](leads-shards.md) |
