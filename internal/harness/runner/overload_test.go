@@ -175,6 +175,8 @@ func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *recording.
 
 // The test is not parallel, because it takes every core that it can get.
 func TestOverloadWithImmediateRetries(t *testing.T) {
+	// Under -short this skips the whole test. Skipped runs would count as runs without an overload.
+	clustertest.BuildBinary(t)
 	// With one thread a server, the flood can exceed the cluster's capacity on any host.
 	t.Setenv("GOMAXPROCS", "1")
 	// Other tests may leave the host after the capacity is measured, and the flood then is no overload. Every check applies to such a run too.
