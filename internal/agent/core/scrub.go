@@ -15,8 +15,7 @@ func (c *Cell) scrubNextObject() {
 		o := s.objects[index%len(s.objects)]
 		s.scrubbedID = o.id
 		isCounted := o.replica.GetVerified() || o.replica.GetPoint() != nil
-		// While the disk is slower than the rotation, a queued object may have a loss to report, which another scrub would erase.
-		if isCounted && !o.isQueued && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
+		if isCounted && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
 			o.scrubbedAt = c.now
 			c.SuspectObject(o.id)
 		}
