@@ -82,11 +82,12 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	ctx, c.stop = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { simulator.Connection.Close() })
+	if err := c.StartObserving(ctx, simulator, &c.followers); err != nil {
+		c.stop()
+		return nil, errors.Join(err, c.Close())
+	}
 	c.followers.Go(func() { c.watchLedger(ctx, present.Cursor) })
-	c.followers.Go(func() {
-		defer simulator.Connection.Close()
-		c.RecordObservations(ctx, simulator)
-	})
 	return c, nil
 }
 

@@ -207,17 +207,34 @@ func DialSimulator(config *client.Config) (*Simulator, error) {
 	return &Simulator{umbrav1.NewSimulatorServiceClient(connection), connection}, nil
 }
 
-// RecordObservations records the simulator's meter samples and job events until ctx ends.
+// StartObserving records the simulator's meter samples and job events in group until ctx ends.
 // With a Tenant, it records only that tenant's events, and only the samples that exceed a limit.
-func (r *Recorder) RecordObservations(ctx context.Context, simulator *Simulator) {
+// It returns once the first samples have arrived, so the history has the events of every task that is submitted afterwards.
+func (r *Recorder) StartObserving(ctx context.Context, simulator *Simulator, group *sync.WaitGroup) error {
 	stream, err := simulator.Observe(ctx, &umbrav1.ObserveRequest{JobEventTenant: r.Tenant, OnlyExcesses: r.Tenant != ""})
-	for err == nil {
-		var response *umbrav1.ObserveResponse
-		if response, err = stream.Recv(); err == nil {
-			r.WriteRecord(r.ConvertObservation(response))
+	if err == nil {
+		err = r.recordObservation(stream)
+	}
+	if err != nil {
+		return fmt.Errorf("observe the simulator: %w", err)
+	}
+	group.Go(func() {
+		for {
+			if err := r.recordObservation(stream); err != nil {
+				if ctx.Err() == nil {
+					r.AddError(fmt.Errorf("observe the simulator: %w", err))
+				}
+				return
+			}
 		}
+	})
+	return nil
+}
+
+func (r *Recorder) recordObservation(stream grpc.ServerStreamingClient[umbrav1.ObserveResponse]) error {
+	response, err := stream.Recv()
+	if err == nil {
+		r.WriteRecord(r.ConvertObservation(response))
 	}
-	if ctx.Err() == nil {
-		r.AddError(fmt.Errorf("observe the simulator: %w", err))
-	}
+	return err
 }

@@ -124,8 +124,7 @@ func (r *run) startRecording(ctx context.Context, group *sync.WaitGroup) error {
 		r.WriteRecord(history.Record{Limits: cellLimits})
 	}
 	watch.startWatchers(ctx, group)
-	group.Go(func() { r.RecordObservations(ctx, r.simulator) })
-	return nil
+	return r.StartObserving(ctx, r.simulator, group)
 }
 
 // readInitialState returns, as commits of sequence 0, the cells and the tasks that exist before the run.
