@@ -171,6 +171,7 @@ func hasStartedBy(task *umbrav1.Task, at time.Time) bool {
 
 // computeUsefulWattSeconds spreads the requested energy of a task evenly from its start to its end, and returns
 // the part in the measured time. The task must have succeeded in time, or still hold a profile that ends in time.
+// The even spread is inexact for a job that was slowed or suspended, and overstates the goodput of a short phase; see journal/speed-after-lifecycle.md.
 func (m *serviceMeter) computeUsefulWattSeconds(task *umbrav1.Task) float64 {
 	end := task.FinishedAt
 	if end == nil && len(task.Reservation) > 0 {
