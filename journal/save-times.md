@@ -1,0 +1,71 @@
+# Who must wait for a save
+
+**Problem.** About 2 of 1,000 contention seeds failed, most because a job lost unsaved work to a task that could have waited.
+The guess was one cause: a waiter takes an overrun's lease at once. Traces of 30 seeds showed a dozen, of which that was one.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A lease holds a rolling reservation of its save time | Not built. Admission would depend on leases again, which [the leases replaced](phases-evictions-and-leases.md). It also misses the seeds in which no save was possible. |
+| Refuse in `Apply` a transaction that ends a lease early | Not built. An urgent task and a cut may do so, and the ledger cannot tell which slack was left. |
+| Convert an overrun to its lease in the transaction that starts it | Not built. If that lease were empty, the ledger would refuse a start with a deferral. |
+| Four rules, below | Chosen |
+
+## The rules
+
+| Rule | What went wrong without it |
+| --- | --- |
+| A lease whose end discards work is **firm**: it has no lent power, and keeps what it has against other leases | An owner reclaimed its power, or an earlier lease was renewed, and the job was fenced at once. One restarted every 2 s. |
+| Every fit waits for the saves of the leases that it ends, and a reservation takes quota only from its start | Only new instances waited. A resumed or faster job did not, and once it did, it still took the quota at once. |
+| A save is always possible: without enough holders it ends as a recovery point on its own cell, and with `process` or `automatic` checkpoints it needs no power | The save never began while the other cells were draining or in maintenance, and a cut fenced a job with `forbid_suspension` unsaved. |
+| A waiting overrun has no window | Two overruns alternated every 1.5 s. Each reserved behind the other's first profile, and that window outranked the other's lease. |
+
+Three exceptions were deleted: no wait for a job that had run for under 1 s since a restart, none while its move was in a backoff, and none if
+a window could only be postponed beyond the end of the save. A task now also waits for a postponed job to resume and handle its stop signal.
+A move to a cell where it must evict first saves on its source; that test had counted the victim's save time twice.
+
+**A wrong step.** The first form of the frozen save applied to every job with `forbid_suspension` and no profile. It fenced one with a stop signal
+whose deadline had just been extended, and which used to continue (1 of 6,000 seeds). It now needs a job that can save while it is frozen.
+
+## Futile evictions
+
+| Cause | Change |
+| --- | --- |
+| A window evicted for memory on a cell that only stored its copy | Only its storage counts there. |
+| A suspended job took a borrowed lease, and so lost its footprint to a window | A new lease must keep its footprint until it ends. |
+| A borrower near its deadline was stopped as soon as a window claimed its memory, and the window was revoked in the next transaction | It runs until its eviction. |
+| The lowest rank was evicted first, although a later victim sufficed alone | The plan spares each earlier victim again if it can. |
+
+## Lower ranks and critical windows
+
+A job that has outlasted its reservation, and has yet to report that, is not on the timeline, so a critical window waited for it until its rejection.
+It now waits for half of its slack, and is then nominated again. That closed `lower-rank-blocks-critical-task`.
+
+## Measured
+
+Contention seeds that failed. The checker changed in between: it judges urgency when the profile is taken, and it lost its exemption for every overrun beside a reservation.
+
+| Code | Checker | Seeds | Failed |
+| --- | --- | --- | --- |
+| 08b970b7 | The same commit | 5,000 from 4,000,000 | 10 |
+| With firm leases, waits in every fit, and critical windows | 08b970b7 | 4,000 from 4,000,000 | 4 |
+| With quota from the start, and saves on the own cell | 08b970b7 | 4,000 from 4,010,000 | 2 |
+| With frozen saves | Without the exemption | 6,000 from 4,020,000 | 5 |
+FINAL
+
+Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated by a41727b4 with seeds 7101 to 7103:
+
+| Scenario | a41727b4 | 117d5cc2 |
+| --- | --- | --- |
+| `wave` | 0.961, 0.955, 0.954 | 0.959, 0.959, 0.955 |
+| `stampede` | 0.952, 0.944, 0.939 | 0.950, 0.942, 0.951 |
+
+## Not done
+
+- `eviction-omits-save` remains for a job with `forbid_suspension` that needs power for its stop signal. Its stop reserve takes only free load, so a postponed job can resume right behind it.
+  Reserving the grace period with the first extension does not work: the agent reports the overrun only when that extension is used up.
+- `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.
+- Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
+  One still controls something: only rejections with `DEADLINE_UNREACHABLE` count toward a tenant's trial. The others choose the text of a message.
+- The planner has 26,154 lines without tests, and had 19,315 at a41727b4. That includes pipelines, gaps, lending and devices.
