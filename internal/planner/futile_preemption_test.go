@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestBlockedWindowPreemptsOnlyTheJobThatItEvicts(t *testing.T) {
@@ -41,4 +42,26 @@ func TestCriticalTaskEvictsNoLowerRankThatAHigherVictimMakesUnnecessary(t *testi
 
 	s.expectFirstInstanceRunning("other/critical")
 	s.expectFirstInstanceRunning("small")
+}
+
+func TestWindowTakesNoPowerFromAJobBeforeItsMemoryIsNeeded(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 100, 10*minute, hour, asBatch, withMemory(cellMemory/10*3))
+	laterStart := s.now + minute
+	s.submit("other/later", 100, minute, 2*minute+2*second, asCritical, withMemory(cellMemory/10*6), startingAt(laterStart))
+	s.changes = nil
+
+	s.submit("third/earlier", 100, minute, 92*second, asCritical, withMemory(cellMemory/10*3), startingAt(s.now+30*second))
+
+	s.expectReservedWindow("third/earlier", true)
+	for _, change := range s.changes {
+		for _, task := range change.Transaction.Tasks {
+			if task.RequestId == "job" {
+				expectEqual(t, "end of the job's reservation", lifecycle.GetReservationEnd(task), laterStart)
+			}
+		}
+	}
+	s.advance(61 * second)
+	s.expectFirstInstanceRunning("other/later")
+	s.expectFirstInstanceRunning("third/earlier")
 }

@@ -176,6 +176,9 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 		}
 		// The reservation begins now, even if the lease has granted the same power before.
 		lifecycle.EndLease(now, task)
+		if p.findLeaseSaveEnd(now, task, cell, profile) != 0 {
+			continue
+		}
 		task.Reservation = lifecycle.ToSegments(profile)
 		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested(now, task, profile)))
 		_ = p.committer.CommitTasks(now, task)

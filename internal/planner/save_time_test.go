@@ -182,3 +182,45 @@ func TestJobGetsItsGracePeriodAlthoughAPostponedJobResumesAsItBeginsToOverrun(t 
 	}
 	require.ExpectedFailure(t, "eviction-omits-save", violation)
 }
+
+func TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("window", 1700, hour, 2*hour, onPlatform("p0"), startingAt(s.now+11*second))
+
+	s.submit("waiter", 1000, 10*second, minute, withMemory(cellMemory), onPlatform("p0"))
+
+	s.expectSave("job")
+	s.advance(second)
+	s.expectFirstInstanceRunning("waiter")
+}
+
+func TestBorrowerTakesNoReservationThatEndsALeaseWithoutASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 600, second, hour, mayOverrun, withoutSuspension, withGracePeriod(second), onPlatform("p0"))
+	s.submit("owner", 1200, 10*second, hour, onPlatform("p0"))
+	s.reportNeed("owner", 400)
+	s.submit("borrower", 1500, minute, 90*second, withMinPower(500), onPlatform("p0"))
+	s.expectBorrowing("borrower", true)
+
+	s.advanceEndless("job", 11*second)
+
+	s.expectFirstInstanceRunning("job")
+}
+
+func TestCriticalTaskWithSlackWaitsUntilAJobThatLacksQuotaCanHandleItsStopSignal(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 10*minute, hour, asProgram, withGracePeriod(second), withMemory(cellMemory), onPlatform("p0"))
+	s.advance(minute)
+	s.submit("short", 800, 5*second, hour, asCritical, onPlatform("p1"))
+
+	s.submit("other/large", 100, 10*second, 2*minute, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+	var violation error
+	if task := s.tasks["job"]; task.Epoch > 1 {
+		violation = fmt.Errorf("task = %v, expected a save once its quota has returned", task)
+	}
+	require.ExpectedFailure(t, "eviction-omits-save", violation)
+}

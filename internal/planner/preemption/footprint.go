@@ -55,11 +55,14 @@ func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) b
 		vacancy.Add(timeline.Slots, ledger.MaxSlotWaiters)
 	}
 	canSchedule := !lifecycle.IsImmediate(c.now, occupation.Start) && immediateFootprint.Get(timeline.Slots) <= vacancy.Get(timeline.Slots)
+	// shortfallTime is when the result of the last findShortfall begins. A victim keeps its profile until then.
+	var shortfallTime int64
 	findShortfall := func() (timeline.Shortfall, func(*candidateTask) timeline.Load) {
 		shortfall, time := c.budget.FindShortfall(occupation)
-		if shortfall.IsFound() {
+		if shortfallTime = time; shortfall.IsFound() {
 			return shortfall, func(candidate *candidateTask) timeline.Load { return c.getReliefAt(candidate, time) }
 		}
+		shortfallTime = occupation.Start
 		if shortfall = immediateFootprint.FindShortfall(vacancy); !shortfall.IsFound() && occupation.Load.Get(timeline.Devices) > 0 {
 			shortfall = c.findDeviceShortfall(task, occupation)
 		}
@@ -69,7 +72,7 @@ func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) b
 		vacancy = vacancy.Plus(c.getImmediateRelief(victim))
 		var profile []timeline.Grant
 		if victim.isEvictionScheduled = canSchedule && victim.isRunning; victim.isEvictionScheduled {
-			profile = TruncateProfile(victim.profile, occupation.Start)
+			profile = TruncateProfile(victim.profile, shortfallTime)
 		}
 		c.setProfile(victim, profile)
 		c.budget.RemoveGrant(c.getOccupation(victim))

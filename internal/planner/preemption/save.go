@@ -14,7 +14,7 @@ import (
 const (
 	// CaptureTime is what a job gets to capture and commit its state, besides its grace period and the transfer.
 	CaptureTime = 5_000
-	// MinSaveDelay is the least part of a save time that is worth delaying a task for.
+	// MinSaveDelay is the least part of a save time that is worth the slack of a task.
 	MinSaveDelay = 1_000
 	// ReservedSlack is the slack that a task keeps when it waits for a save.
 	ReservedSlack = 2_000
@@ -108,8 +108,11 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(start int64) bool) bool {
 	slack := min(lifecycle.ComputeLatestHandoff(now, task), task.Spec.Deadline-lifecycle.RejectionMargin) - now
 	delay := saveEnd - now
-	minDelay := max(lifecycle.StartLead+1, min(delay, MinSaveDelay))
-	for delay = min(delay, slack-min(ReservedSlack, slack/2)); delay >= minDelay; delay /= 2 {
+	maxDelay := slack - min(ReservedSlack, slack/2)
+	if maxDelay < min(delay, MinSaveDelay) {
+		return false
+	}
+	for delay = min(delay, maxDelay); delay > lifecycle.StartLead; delay /= 2 {
 		if fitFrom(now + delay) {
 			return true
 		}
