@@ -224,3 +224,29 @@ func TestCriticalTaskWithSlackWaitsUntilAJobThatLacksQuotaCanHandleItsStopSignal
 	}
 	require.ExpectedFailure(t, "eviction-omits-save", violation)
 }
+
+func TestStartWaitsForTheSaveOfALeaseWhileAJobOutlastsItsReservation(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory/10*4), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("late", 100, second, hour, asProgram, withMemory(cellMemory/10*4), onPlatform("p0"))
+	s.advance(2 * second)
+
+	s.submit("waiter", 100, minute, hour, withMemory(cellMemory/10*4), onPlatform("p0"))
+
+	s.expectFirstInstanceRunning("job")
+}
+
+func TestOverrunLeavesBeforeAMaintenanceOfMostCells(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 3*second, hour, mayOverrun, asCrashSafeProgram, withoutSuspension, onCell("p0-c0"))
+	s.scheduleMaintenance("p1-c0", second, hour)
+	s.advanceEndless("job", 5*second)
+	s.scheduleMaintenance("p0-c0", minute, hour)
+
+	for end := s.now + 59*second; s.now < end && s.tasks["job"].Move == nil; {
+		s.advanceEndless("job", 50)
+	}
+
+	expectEqual(t, "receiver", ledger.GetOnlyReceiver(s.tasks["job"]), "p2-c0")
+}

@@ -38,6 +38,10 @@ func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell,
 	}
 	placed := lifecycle.CopyTask(task)
 	switch segments := lifecycle.ToSegments(profile); {
+	case !ledger.IsStarted(task) && lifecycle.IsImmediate(now, profile[0].Start):
+		// An instance needs its footprint at once, also from a job that has outlasted its reservation.
+		placed.Status, placed.Phase, placed.WorkTime = ledgerpb.Status_STATUS_STARTED, ledger.PhaseActive, now
+		placed.Cell, placed.Reservation, placed.StorageCells, placed.Eviction = cell.Name, segments, nil, nil
 	case !ledger.IsStarted(task):
 		placed.Cell, placed.Reservation, placed.StorageCells, placed.Eviction = cell.Name, segments, []string{cell.Name}, nil
 	case task.Cell == cell.Name:

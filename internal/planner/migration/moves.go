@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -125,9 +126,10 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 	if !mayShorten || task.Recovery.GetLocalInterval() == 0 {
 		task.Move.Chain = m.chooseFullChain(now, object, task)
 	}
-	if !mayShorten && task.Move.Target == "" && task.Eviction != nil {
-		// The instance ends in any case, so a recovery point on its own cell is better than no save.
-		receiver, mayShorten = task.Cell, m.replicas.HasStorageForPoints(task, task.Cell)
+	if !mayShorten && task.Eviction != nil && (task.Move.Target == "" || task.Eviction.SignalAt != 0) {
+		// The instance ends in any case, so a recovery point on the target or on its own cell is better than no save.
+		receiver = cmp.Or(task.Move.Target, task.Cell)
+		mayShorten = m.replicas.HasStorageForPoints(task, receiver)
 	}
 	if mayShorten && len(task.Move.Chain) == 0 {
 		task.Move.Chain = []string{receiver}

@@ -73,7 +73,7 @@ func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledge
 		}
 		switch {
 		case o.task.Lease == nil:
-		case fenceTime < getFenceTime(o.task):
+		case fenceTime < getFenceTime(o.task), o.releaseAt < GetReleaseTime(o.task):
 			victims = append(victims, Victim{o.task, fenceTime, true})
 		case ledger.SavesOnStopSignal(o.task) && getEnd(o.profile) < lifecycle.GetReservationEnd(o.task):
 			victims = append(victims, Victim{o.task, getEnd(o.profile), false})
