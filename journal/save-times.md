@@ -52,7 +52,6 @@ Contention seeds that failed. The checker changed in between: it judges urgency 
 | With firm leases, waits in every fit, and critical windows | 08b970b7 | 4,000 from 4,000,000 | 4 |
 | With quota from the start, and saves on the own cell | 08b970b7 | 4,000 from 4,010,000 | 2 |
 | With frozen saves | Without the exemption | 6,000 from 4,020,000 | 5 |
-FINAL
 
 Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated by a41727b4 with seeds 7101 to 7103:
 
