@@ -13,6 +13,7 @@ The suite ran beside other work on 21 cores, at load averages of 200 to 400.
 | Stages that follow each other in a gap | A bug. A dispatched stage asked the servers for an input that its own record shows as pending. If the link went down during that call, the call was repeated until the next contact, and the start waited for it | The agent does not ask. The test also waits until the cell has the stage's record |
 | A throttled job alternates | The test counted interrupted calls. Since throttling left idle jobs alone, only the Go runtime's own signals interrupted them, so it passed by chance, after 3 to 86 s | It measures the CPU time of a busy job, and fails if the share is ignored |
 | The demo saves every job | The script gives an evacuation 8 s of real time. With six demos on three cores, every finished run missed that | The promises are checked in every run, and the saved jobs in a run that CI makes alone |
+| A handled signal ends a wait after a pause | It hung once. The signal probably arrived after the resume and before the call was entered again, when a handler does not end the call; 1,500 runs on two busy cores did not reproduce that | The test sends the signal once the call is blocked again |
 | A watch while shard 0 is down | Seen once. The watch ends, with a resumable error, if the last probe of every other shard has failed; probably a stall of the host | None |
 | The Python client | Seen once at a load of 300, and its log was not kept | None |
 
@@ -21,7 +22,7 @@ The suite ran beside other work on 21 cores, at load averages of 200 to 400.
 | Option | Result |
 | --- | --- |
 | As many packages at once as there are cores | One of two runs failed, in the second and third tests above |
-| Six packages at once | Chosen. The first run passed beside the same other work |
+| Six packages at once | Chosen. One run passed beside the same other work, and one had the hang above |
 | Retry a failed test | Not tried: it would have hidden the bug in the first row |
 
 The three property tests draw new inputs in each run. Each passed 10,000 checks.

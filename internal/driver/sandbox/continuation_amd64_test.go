@@ -27,6 +27,10 @@ def set_timeouts(connection, seconds):
     for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO: connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("qq", seconds, 0))
 def wait_until_blocked():
     while open(f"/proc/{PID}/stat").read().split()[2] != "S" or open(f"/proc/{PID}/syscall").read().split()[0] in (FUTEX, "running"): time.sleep(0.001)
+def send_when_blocked(send, *arguments):
+    """As after SIGCONT, a handler that runs before the call is entered again does not end it."""
+    wait_until_blocked()
+    send(*arguments)
 def check_call(call, expected, unblock):
     def run_peer():
         wait_until_blocked()
@@ -68,7 +72,7 @@ check_call(lambda: libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(
 		"write and an ignored signal": `
 check_call(lambda: os.write(writer, DATA), len(DATA), lambda: (signal.pthread_kill(threading.main_thread().ident, signal.SIGCHLD), read_data(reader)))`,
 		"write that a handled signal ends": `signal.signal(signal.SIGUSR1, lambda *_: None)
-check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ), lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))`,
+check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ), lambda: send_when_blocked(signal.pthread_kill, threading.main_thread().ident, signal.SIGUSR1))`,
 		"write that its reader ends": `check_call(lambda: os.write(writer, DATA), fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ), lambda: os.close(reader))`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,7 +112,7 @@ check_wait(lambda: libc.accept(server.fileno(), None, None) > 0, True, lambda: s
 check_wait(lambda: left.send(DATA), len(DATA), lambda: read_data(right.detach()))`,
 		"epoll_wait that a handled signal ends": `poller = select.epoll(); signal.signal(signal.SIGUSR1, lambda *_: None)
 check_wait(lambda: (libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(16), 1, 600_000), ctypes.get_errno()), (-1, errno.EINTR),
-    lambda: os.kill(PID, signal.SIGUSR1))`,
+    lambda: send_when_blocked(os.kill, PID, signal.SIGUSR1))`,
 	} {
 		runWithAndWithoutThreads(t, name, source, func(t *testing.T, source string) { pauseBlockedProgram(t, source).requireSuccess() })
 	}
