@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // newShardWithBlockedWindow returns a shard on which a cut has pushed a batch job into the memory of a window that begins after 60 s.
@@ -49,4 +50,18 @@ func TestCriticalWindowWithoutSlackEvictsAJobThatHasYetToReportItsOverrun(t *tes
 	s.expectReservedWindow("window", true)
 	s.advance(55 * second)
 	s.expectFirstInstanceRunning("window")
+}
+
+func TestCriticalTaskThatAwaitsAnExitForItsQuotaEvictsAJobThatIsExtendedInstead(t *testing.T) {
+	for slack := int64(50); slack < 600; slack += 50 {
+		s := newTestShard(t, 3, 1)
+		s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+		job := s.submit("job", 800, 4*second, hour, withLongMaxDuration, withMemory(cellMemory), onPlatform("p0"))
+		timeout := job.Reservation[0].End + slack + lifecycle.RejectionMargin - s.now
+		s.submit("critical", 800, 2*second, timeout, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+		s.advanceEndless("job", 8*second)
+
+		s.expectStatus("critical", pb.Status_STATUS_SUCCEEDED)
+	}
 }

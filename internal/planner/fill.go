@@ -272,7 +272,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 		return false
 	}
 	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
-	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || p.findLeaseSaveEnd(now, old, cell, profile) != 0) {
+	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || p.discardsLeasedWork(now, old, cell, profile)) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

@@ -176,7 +176,7 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 		}
 		// The reservation begins now, even if the lease has granted the same power before.
 		lifecycle.EndLease(now, task)
-		if p.findLeaseSaveEnd(now, task, cell, profile) != 0 {
+		if p.discardsLeasedWork(now, task, cell, profile) {
 			continue
 		}
 		task.Reservation = lifecycle.ToSegments(profile)

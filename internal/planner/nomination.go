@@ -78,7 +78,7 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 func (p *Planner) addQuotaVictims(now int64, task *ledgerpb.Task, nominee nomination, plan quotaYield, cause lifecycle.Cause) nomination {
 	if start := nominee.profile[0].Start; p.needsExitOfHolder(task, &nominee, plan) {
 		// Suspended for the quota, that job would keep its memory, so it finishes first.
-		return nomination{cause: cause, start: estimate(start), quotaWait: quotaYield{retryTime: max(start, now+minRetryDelay)}}
+		return nomination{cause: cause, start: estimate(start), quotaWait: quotaYield{retryTime: max(start, now+vacancyPollInterval)}}
 	}
 	if plan = p.addEvictionSaves(now, task, plan, nominee.victims); plan.waitEnd != 0 {
 		return nomination{cause: cause, start: estimate(plan.waitEnd), quotaWait: plan}

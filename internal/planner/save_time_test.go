@@ -250,3 +250,17 @@ func TestOverrunLeavesBeforeAMaintenanceOfMostCells(t *testing.T) {
 
 	expectEqual(t, "receiver", ledger.GetOnlyReceiver(s.tasks["job"]), "p2-c0")
 }
+
+func TestCriticalWindowIsNotAdvancedIntoTheMemoryOfASuspendedOverrun(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 1000, second, hour, mayOverrun, withGracePeriod(second), withMemory(cellMemory))
+	s.advanceEndless("job", 5*second)
+	s.publish("p0-c0", 200, s.newStep(30*second, 2000))
+	s.submit("other/window", 100, 10*second, hour, asCritical, withMemory(cellMemory))
+	s.expectReservedWindow("other/window", true)
+
+	s.publish("p0-c0", 500, s.newStep(30*second, 2000))
+	s.advance(10 * second)
+
+	expectEqual(t, "epoch of the suspended job", s.tasks["job"].Epoch, 1)
+}

@@ -82,12 +82,15 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	return plan
 }
 
-// findLeaseSaveEnd is preemption.FindSaveEnd for the leases that profile, a fit for task on cell, ends.
-func (p *Planner) findLeaseSaveEnd(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) int64 {
+// discardsLeasedWork reports whether profile, a fit for task on cell, cuts the save of a lease short, or fences one that lacks the power for its stop signal. No mere gain in time is worth that.
+func (p *Planner) discardsLeasedWork(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) bool {
 	if p.revocableCount == 0 {
-		return 0
+		return false
 	}
-	return preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
+	victims := p.listVictims(now, task, cell.Cell, profile, nil)
+	return slices.ContainsFunc(victims, func(victim preemption.Victim) bool {
+		return victim.IsFenced && ledger.SavesOnStopSignal(victim.Task) && preemption.FindSaveStart(now, victim.Task) == Never
+	}) || preemption.FindSaveEnd(p, now, task, victims) != 0
 }
 
 // fitAfterSaves is fitProfile, followed by delayProfileForSaves.
@@ -101,8 +104,11 @@ func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry,
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
-	saveEnd := p.findLeaseSaveEnd(now, task, cell, profile)
-	if saveEnd == 0 || task.Spec.ForbidSuspension && ledger.IsStarted(task) && task.Cell == cell.name {
+	if p.revocableCount == 0 || task.Spec.ForbidSuspension && ledger.IsStarted(task) && task.Cell == cell.name {
+		return profile
+	}
+	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
+	if saveEnd == 0 {
 		return profile
 	}
 	profile = slices.Clone(profile)

@@ -118,7 +118,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 		return false
 	}
 	profile, found := p.fitAfterSaves(now, old, cell, demand)
-	if found && isCovered && p.findLeaseSaveEnd(now, old, cell, profile) != 0 {
+	if found && isCovered && p.discardsLeasedWork(now, old, cell, profile) {
 		return false
 	}
 	if !found && (isCovered || old.Move != nil || preemption.GetReleaseTime(old) == Never) {
