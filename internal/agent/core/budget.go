@@ -127,12 +127,16 @@ func (c *Cell) enforceLimits() {
 		jobs := slices.DeleteFunc(slices.Clone(c.jobs.all), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
 		grants := computeSheddingGrants(jobs, limit)
 		jobHeat = sumLoads(grants).heat
+		presentGrants := grants
 		if !sumLoads(grants).fitsIn(presentLimit) {
 			// Increases wait, so that a new job does not displace one that runs.
-			grants = capGrants(jobs, grants, presentLimit)
+			presentGrants = capGrants(jobs, grants, presentLimit)
 			b.wakeAt = c.now + heatPollInterval
 		}
-		c.applyGrants(jobs, grants)
+		c.applyGrants(jobs, presentGrants)
+		for index, j := range jobs {
+			j.isGrantDelayed = grants[index].power > 0 && presentGrants[index].power == 0
+		}
 	}
 	draw := Draw{
 		Power: b.drawn.power, Heat: b.drawn.heat,

@@ -94,10 +94,10 @@ func (c *Cell) computePowerTimeout(j *job, graceDeadline int64) int64 {
 	return min(maxPowerTimeout, (latestRestart-j.grace.poweredAt)/powerTimeoutDivisor)
 }
 
-// isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request.
+// isResuming reports whether the profile of a suspended job has power now, which updateDemand has yet to request, or which only a delay withholds.
 func (c *Cell) isResuming(j *job) bool {
 	ledgerTime := c.getLedgerTime()
-	return j.isSuspended && j.demand.power == 0 && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, ledgerTime+1) > 0
+	return j.isSuspended && (j.demand.power == 0 || j.isGrantDelayed) && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, ledgerTime+1) > 0
 }
 
 // isPrecopyAheadOfSave reports whether the job's pre-copy lacks its response to the stop signal, because the job had lost its power.

@@ -228,6 +228,28 @@ func TestAutomaticJobGetsPowerDuringAMoveThatBeganWithoutItsSignal(t *testing.T)
 	h.expectPower(task.Spec.Power)
 }
 
+func TestMoveOfAResumedJobWaitsForTheHeatOfATransferToDecay(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Spec.Exec, task.Spec.StopSignal, task.Spec.StopGracePeriod = &umbrav1.ExecJob{}, "SIGTERM", 10*second
+	reservation, reading := task.Reservation, defaultReading
+	task.Reservation, reading.Heat = nil, task.Spec.Heat
+	h.put(task)
+	h.setReading(reading)
+	h.cell.SetRecentBytes(linkRate)
+
+	task.Reservation, task.Move = reservation, newMove(7)
+	h.put(task)
+	h.elapse(second)
+	h.expectPower(0)
+	h.cell.SetRecentBytes(0)
+	h.elapse(second)
+
+	h.expectSignalCount(1)
+	h.expectPower(task.Spec.Power)
+	h.expectNoOperation(core.OperationCapture)
+}
+
 func TestMoveOfAResumedJobWaitsForOneGrant(t *testing.T) {
 	for name, hasPower := range map[string]bool{"cell has power": true, "cell lacks power": false} {
 		t.Run(name, func(t *testing.T) {

@@ -66,6 +66,8 @@ type instance struct {
 	// demand is what the profile grants now, and granted is what the sensed limits leave of it.
 	demand, granted load
 	isSuspended     bool
+	// isGrantDelayed is set while the limits have power for the job, which gets none until earlier heat or draw has decayed.
+	isGrantDelayed bool
 	// hasBackfill is set while demand includes a lease of spare power, and hasUnreportedWork until the planner is told of such work.
 	hasBackfill, hasUnreportedWork bool
 	// workDone is the total work at workTime.
