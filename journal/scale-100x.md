@@ -21,3 +21,19 @@ Fewer shards would omit the load that grows with their number: the publisher's, 
 | Load and check | 1 core for 20,000 requests/s | 3 cores for the fill | 1 |
 
 That is 26 machines, once, for about a quarter of an hour.
+
+## The run was not made
+
+Its preparation ended after the last time at which it could start before the release. **The question is open, and no figure here was measured at 64,000 cells.**
+From one shard, we expect a cut of 4,000 cells to take 1.8 to 2.1 s at best, and longer on 8 shared cores or on a server that leads two shards.
+We expect the p99 to miss 100 ms, since one shard has 83 to 100 ms in a ramp without a network, and jobs of seconds had 78 to 130 ms on such machines.
+
+This procedure ran once on one machine, with 4 servers, 4 shards, 256 cells, 200 requests/s and phases of 12 s. No request was unanswered, and no promise was violated among 11,616 checked tasks.
+
+1. [bench/multihost](../bench/multihost/main.go) provisions the cluster, with `--shards 16 --platforms 4000 --agents 400`.
+2. The simulator gets `--orbits --direct-transfers`, and each agent `--session-per-cell --disable-exec --storage 20TB`.
+3. `umbra bench --config cluster.json --long-jobs --tenants 300000 --rate 230,40000,40000,40000 --warmup 2s --duration 40s` fills the fleet, and runs four phases.
+4. `umbra limit set` cuts every platform to 0.65 and restores it in the first phase. It begins a ramp of 90 s to 0.65 with the third.
+5. One server is stopped for good as the fourth phase begins.
+
+The benchmark fills at 15,000 requests/s at most, whatever the number of shards, so 8.8 million tasks take ten minutes. Raise `maxFillRate` for this run.

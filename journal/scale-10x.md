@@ -35,11 +35,14 @@ The profiles of the second column showed two faults. Their fixes were measured o
 publication 1.1 to 1.4 s. It reported 3 or 4 violations in each run, without their text being kept. On 640 cells it reported two kinds, which were both faults of the check: the benchmark
 recorded each cell's first limits without their forecast, and `silent_slowdown` took a speed-up that omits the new padding for lost work. The planner no longer commits a speed-up whose only gain is that padding.
 Three more runs on 6,400 cells then had no violation among 36,000 checked tasks each, and publications of at most 1.3 to 1.6 s. Their p99 was 151, 536 and 568 ms, and we do not know why two were worse.
-They had 1, 3 and 0 findings of `anomaly/stuck_task`, which we have not examined.
+They had 1, 3 and 0 findings of `anomaly/stuck_task`, whose text was not kept.
+
+Two of three runs on 320 cells reproduced that finding. Each named a task that was accepted 6 to 14 ms before the history's first job event: the load had begun before the simulator added the observer,
+so the job's start was not recorded. A run now waits for the simulator's first response. Eight runs on 320 cells then had no finding. We did not repeat the runs on 6,400 cells.
 
 ## Short jobs
 
-`umbra bench --eclipse --duration 12s` ran alternately in the same series. Goodput is still [lower](speed-after-lifecycle.md), by 0.014 on average, and the cause is not known.
+`umbra bench --eclipse --duration 12s` ran alternately in the same series. Goodput is still [lower](speed-after-lifecycle.md), by 0.014 on average. That entry has the causes, and later runs with a worse p99.
 
 | | a41727b4 | With all changes above |
 | --- | --- | --- |
@@ -47,6 +50,30 @@ They had 1, 3 and 0 findings of `anomaly/stuck_task`, which we have not examined
 | Goodput | 0.949, 0.945, 0.966 | 0.932, 0.938, 0.949 |
 
 In a later series, the first 22 s of `wave` with two crashes of the leader had longest gaps in the answers of 21, 20 and 20 ms, against 42, 16 and 21 ms.
+With one crash during `umbra bench --platforms 40 --cells-per-process 16 --rate 400 --duration 4s`, the release candidate had 27, 39 and 34 ms, against 28, 39 and 22.
+
+## Ten minutes with faults
+
+The target was 30 minutes, and the idle machine was available for ten after the fill. This is one run of the independent load program, without the promise checker. It repeated a cycle of 50 s:
+23 requests/s, a cut of 35% on every cell, its end, and the leader's crash and restart. That made 11 cuts and 10 crashes. It also lost 160 cells for good, and twice offered 4,000 requests/s for 9 s.
+
+| Minutes after the fill | 1 | 3 | 5 | 7 | 9 | Levels off |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live tasks, in thousands | 920 | 919 | 918 | 953 | 952 | |
+| The largest live heap of a server, MB | 1,436 | 1,444 | 1,510 | 1,477 | 1,556 | Nearly: 5% more for each task |
+| The largest resident memory of a server, GB | 4.2 | 5.6 | 4.8 | 5.9 | 5.4 | Yes |
+| The largest store, without the log, MB | 442 | 570 | 887 | 814 | 815 | Yes, from minute 5 |
+| Decision p99 between the faults, ms | 5 | 5 | 10 | 13 | 9 | Between 5 and 13 |
+| Started jobs, in thousands | 405 | 428 | 440 | 469 | 473 | **No** |
+| Reservation segments, in thousands | 694 | 799 | 889 | 994 | 1,109 | **No**; 1,311 a minute later |
+| The agents' memory together, GB | 4.6 | 5.1 | 5.4 | 5.8 | 6.2 | **No** |
+
+The cycles start more jobs than end, so more and more of them are suspended. The segments grow with them, and the agents' memory may too. We do not know where that stops.
+A cut of the whole fleet each minute is far more than orbits cause, but this run does not show that a shard levels off under it.
+
+The p99 at 4,000 requests/s was 14 ms at the start and 15 ms in minute 7. At 23 requests/s it was 112 to 208 ms in a cut and 50 to 118 ms in a crash, without a trend.
+No process crashed by itself, no publication took over 5 s, and the meters showed a cell above its limit for at most 0.21 s of a cut. The probe saw overcommitments of up to 2.2 s.
+Our summary of the run omitted each cut's commit time by mistake, so the table at the top remains the last measurement of that.
 
 ## Two designs of the cut
 
@@ -58,13 +85,31 @@ In a later series, the first 22 s of `wave` with two crashes of the leader had l
 
 The first design misses 1 s on one shard, and keeps P2. The manual therefore states 300,000 jobs for a shard, and an alert follows that.
 
-## What remains
+## Each target
 
-- **The cut** is bound by the serial commit of one record for each shed job. Only the second design, or three shards, removes that.
-- **The p99 in a ramp** misses 50 ms. The loop is then always busy: 39% limits, 29% the planner's own work, 21% submissions.
-- **`/metrics` and the summary** miss 50 ms. They read seven pages of cells, one after another; we did not profile them in the cluster.
-- **Reconnection** is bound by the agents' own pacing: 6,400 sessions spread over 4.8 s. Meanwhile the servers used 36 to 46 CPU-s, so 1 s needs cheaper sessions first.
-  Schedules are now read on all cores, which was not measured by itself.
+The figures at 1x are from three runs of the independent load program at 67488664, with all processes on 3 cores of a busy host, and their data in memory.
+
+| Target | Figure | Bottleneck and roofline of a miss |
+| --- | --- | --- |
+| A cut commits in 0.25 s at 1x | **Missed** on 3 cores of a busy host: 0.59, 0.72 and 1.23 s. Not run on an idle one | The same serial commit: 19,000 records take 0.19 s |
+| In 1 s at 10x | **Missed:** 2.9 to 3.4 s | One record for each shed job, on one loop: 190,000 take 1.7 to 2.0 s. Limits alone take 0.3 s. Only the second design, or three shards, removes that |
+| Overcommitment of 1 s in a ramp | Met at 1x: 0.57 to 0.60 s in three ramps of 90 s after a cut. **Missed** at 10x: 1.2 to 1.5 s | Each step of the ramp takes the loop 0.4 s, and it has 39% of the loop, so a step needs 1 s |
+| 2 re-decisions for each shed job | Met: at 1x a cut makes 20,100 to 21,100 and suspends 15,000 jobs, and a ramp makes 23,000 for 17,400. At 10x a cut makes at most 1.5 for each | |
+| A p99 of 50 ms in a ramp at 10x | **Missed:** 83 to 100 ms, and 151 to 568 with ramps of 4 s. 14 to 25 without a ramp | The loop is always busy: 39% limits, 29% the planner's own work, 21% submissions. The floor is the p99 without a ramp |
+| Sessions 1 s after a crash at 10x | **Missed:** 5.3 to 5.6 s in ten crashes | The agents spread 6,400 sessions over 4.8 s. The two other servers use 28 to 39 CPU-s meanwhile, which is 1.8 to 2.4 s of two servers of 8 cores, so 1 s needs cheaper sessions first. We kept the pacing, which protects the election |
+| A filtered page in 50 ms | Met in the store [among 6 million tasks](list-indexes.md), with 20 ms. Through the API among 920,000, eight filters took 2 to 12 ms and a large tenant's running tasks 46 to 52 ms. **Missed** for one cell's running tasks: 1.2 to 1.6 s for all their pages | No index has the cell, so that list reads all 400,000 started jobs, at 3 to 4 µs each. With an index it would read 60 |
+| `/metrics` in 50 ms | Met between faults: 31 and 47 ms. **Missed** in earlier runs, with 130 to 182, and just after the fill, with 291 | Seven or more pages of cells, one after another, each of which waits for the loop. The floor is the 31 ms of an idle loop |
+| The summary in 50 ms | **Missed:** 81 and 87 ms between faults; 259 to 375 in earlier runs, and 655 just after the fill | The same pages, and then 40 to 50 ms more, presumably to sort, encode and compress 770 kB. Viewers share a summary for at least a second |
+| 100x | **Not run** | [Its own entry](scale-100x.md) has the estimate |
+| Keep: a goodput of 0.95 in `wave` | Not run here; [the manual](../docs/performance.md) has it | |
+| Keep: 20,000 decisions/s at a p99 of 50 ms | **Met in only 3 of 12 runs**, against 7 of 12 for a41727b4 | [The loop is 90% busy](speed-after-lifecycle.md#the-loop-has-less-spare-time), and ends near 22,000 a second |
+| Keep: a gap of 40 ms | Met: 27 to 39 ms | |
+| Keep: an evacuation in 1.3 times the wire time | Not run here; the manual has it | |
+
+Just after the fill, the nine filters took 49 to 132 ms, and that of one cell 4.7 s.
+
+## What else remains
+
 - **Disk writes.** At 640 cells, Linux charges a replica 2.2 MB/s for 93 kB/s of log in about 105 syncs a second. Most of that is the page cache's accounting: a synced write of 900 bytes is charged
   5 kB in a file that was filled in pages, and 94 kB in one that was filled in writes of 1 MiB. The log fills in 64 KiB. We did not measure the device, and changed nothing.
-- **Not run:** jobs with state at this size, 30 minutes with faults, and 64,000 cells. At the stated size those need 13 shards, and one shard's misses need no further machine to explain them.
+- **Not run:** jobs with state at this size, and more than ten minutes with faults.
