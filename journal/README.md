@@ -358,6 +358,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A full disk deleted saved log lines, and hid the lost ones | [bug-full-disk-deletes-logs](bug-full-disk-deletes-logs.md) |
 | A full disk hid the success of a job in process mode | [bug-full-disk-hides-process-exit](bug-full-disk-hides-process-exit.md) |
 | A full disk failed the request for the epoch in process mode | [bug-full-disk-fails-epoch-request](bug-full-disk-fails-epoch-request.md) |
+| A job that filled /tmp got no larger retry on a cell without cgroups | [bug-full-scratch-hides-memory-failure](bug-full-scratch-hides-memory-failure.md) |
 | A forecast of only future steps lifted an observed cut | [bug-future-steps-lift-observed-cut](bug-future-steps-lift-observed-cut.md) |
 | One job's grace period restarted other jobs before a maintenance | [bug-grace-period-moves-other-jobs](bug-grace-period-moves-other-jobs.md) |
 | Grace periods in sequence outlasted a maintenance drain | [bug-grace-periods-outlast-drain](bug-grace-periods-outlast-drain.md) |

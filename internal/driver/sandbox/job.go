@@ -434,7 +434,7 @@ func (j *job) completeExit(exit *Exit) *Exit {
 		exit = &Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
 	}
 	// A short job may break a limit between two checks.
-	return cmp.Or(j.findMemoryKill(), j.checkStorage(), exit)
+	return cmp.Or(j.findMemoryKill(), j.findScratchOverflow(exit), j.checkStorage(), exit)
 }
 
 // countMemoryKills returns how many processes the kernel has killed for lack of memory, in the job's cgroup or else on the host.

@@ -113,6 +113,17 @@ func (j *job) findMemoryKill() *Exit {
 	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
 }
 
+// findScratchOverflow returns the exit of a job that has failed with more than its memory in /tmp, or nil. Without
+// a cgroup, a write to the full /tmp fails instead of killing the job, which can then exit before the next check.
+func (j *job) findScratchOverflow(exit *Exit) *Exit {
+	if j.group != nil || j.engine != nil || exit.Code == 0 || exit.Failure != "" {
+		return nil
+	}
+	var usedBytes int64
+	j.memory.runInside(func() { usedBytes = measureKernelObjects() })
+	return j.compareMemory(usedBytes)
+}
+
 func (j *job) checkMemory() *Exit {
 	if exit := j.findMemoryKill(); exit != nil {
 		return exit
@@ -128,6 +139,10 @@ func (j *job) checkMemory() *Exit {
 	default:
 		usedBytes = j.memory.measureBytes()
 	}
+	return j.compareMemory(usedBytes)
+}
+
+func (j *job) compareMemory(usedBytes int64) *Exit {
 	exit := compareUsage("memory_bytes", usedBytes, j.setup.MemoryBytes)
 	if exit != nil {
 		exit.IsOutOfMemory = true
