@@ -137,7 +137,9 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	r.planner.BecomeLeader(r.now)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{
 		ApprovalThreshold: scenario.ToMilliwatts(r.fleet.ApprovalThresholdWatts),
-		CellResetMtbf:     toMilliseconds(r.fleet.CellResetMTBFSeconds), PlatformLossMtbf: toMilliseconds(r.fleet.PlatformLossMTBFSeconds),
+		// No scenario deletes an artifact, so a day of scenes would exceed the default quota.
+		DefaultQuota:  &ledgerpb.Quota{StorageBytes: cellStorageBytes},
+		CellResetMtbf: toMilliseconds(r.fleet.CellResetMTBFSeconds), PlatformLossMtbf: toMilliseconds(r.fleet.PlatformLossMTBFSeconds),
 	}}})
 	for index := range r.fleet.CountCells() {
 		r.addCell(index)

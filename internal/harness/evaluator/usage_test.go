@@ -97,3 +97,12 @@ func TestLentPowerFinishesWorkThatReservationsCannot(t *testing.T) {
 	}
 	expectNear(t, "goodput", evaluateLines(t, append(lines, `{"at":100,"type":"end"}`)...).Goodput, 1)
 }
+
+func TestArtifactsMayExceedTheDefaultStorageQuota(t *testing.T) {
+	lines := []string{`{"type":"fleet","platforms":2,"cells_per_platform":2,"backplane_bits_per_second":1e12}`}
+	for index := range 15 {
+		lines = append(lines, fmt.Sprintf(`{"at":1,"type":"ingest","tenant":"t","artifact":"scene-%d","size_bytes":100000000000}`, index))
+	}
+	lines = append(lines, formatSubmit(1, "a", `"power_watts":100,"duration_seconds":10,"deadline_seconds":500,"inputs":[{"artifact":"scene-14"}]`))
+	expectNear(t, "goodput", evaluateLines(t, append(lines, `{"at":600,"type":"end"}`)...).Goodput, 1)
+}
