@@ -103,6 +103,6 @@ func TestArtifactsMayExceedTheDefaultStorageQuota(t *testing.T) {
 	for index := range 15 {
 		lines = append(lines, fmt.Sprintf(`{"at":1,"type":"ingest","tenant":"t","artifact":"scene-%d","size_bytes":100000000000}`, index))
 	}
-	lines = append(lines, formatSubmit(1, "a", `"power_watts":100,"duration_seconds":10,"deadline_seconds":500,"inputs":[{"artifact":"scene-14"}]`))
+	lines = append(lines, formatSubmit(1, "a", `"power_watts":100,"duration_seconds":10,"deadline_seconds":500,"state_bytes":1,"inputs":[{"artifact":"scene-14"}]`))
 	expectNear(t, "goodput", evaluateLines(t, append(lines, `{"at":600,"type":"end"}`)...).Goodput, 1)
 }
