@@ -119,7 +119,7 @@ func (p *Planner) recallDispatch(now int64, old *ledgerpb.Task) bool {
 	return ledger.AwaitsStart(old, now) && !hasLease && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
 }
 
-// canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint at once.
+// canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint and its quota at once.
 // A device has one holder at a time, so a task that needs one is not dispatched.
 func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) bool {
 	if !p.findHorizon(now, cell).Covers(now, start) || p.state.MayAdoptData(task) || task.Spec.Resources != nil {
@@ -127,6 +127,9 @@ func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	}
 	// No reservation is extended in a gap, so a job that is predicted to overrun starts in contact.
 	if ledger.GetExpectedDuration(task) > task.Spec.Duration && !ledger.HasAdvanceReservation(task) && start > now {
+		return false
+	}
+	if owner := p.getTenant(task.Tenant); owner.leasedPower > 0 && p.needsQuotaOfSave(task, owner) {
 		return false
 	}
 	_, isOccupied := p.checkVacancyOf(now, task, cell)

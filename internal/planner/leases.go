@@ -178,6 +178,13 @@ func isSaveDue(now int64, task *ledgerpb.Task) bool {
 	return ledger.IsStarted(task) && (task.Move != nil || signalAt != 0 && signalAt <= now || task.Lease == nil && getStopReserve(task.Spec) > 0)
 }
 
+// needsQuotaOfSave reports whether a lease of owner is saving its state, and the power quota lacks room for all leases beside an instance of task.
+func (p *Planner) needsQuotaOfSave(task *ledgerpb.Task, owner *tenant) bool {
+	addedPower := task.Spec.Power - ledger.GetReservedQuota(p.state.Task(task.Id))[ledger.QuotaPower]
+	return owner.quota.GetHeld()[ledger.QuotaPower]+addedPower+owner.leasedPower > owner.getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL) &&
+		slices.ContainsFunc(owner.lesseeIDs, func(id uint64) bool { return p.state.Task(id).Move != nil && leasesQuota(p.state.Task(id)) })
+}
+
 // reviewLeases follows a change of the quota or the usage of owner. It takes what its leases have in excess, and renews the others.
 func (p *Planner) reviewLeases(now int64, owner *tenant) {
 	if len(owner.lesseeIDs) == 0 {

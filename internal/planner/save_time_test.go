@@ -264,3 +264,21 @@ func TestCriticalWindowIsNotAdvancedIntoTheMemoryOfASuspendedOverrun(t *testing.
 
 	expectEqual(t, "epoch of the suspended job", s.tasks["job"].Epoch, 1)
 }
+
+func TestDispatchWaitsForTheSaveOfTheLeaseWhoseQuotaItTakes(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, second, hour, mayOverrun, withGracePeriod(3*second), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("other/window", 1800, minute, hour, onPlatform("p0"))
+	s.expectSave("job")
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p1", GroundLink: []*pb.LinkStep{{Start: s.now + 4*second}, {Start: s.now + 2*minute, BitsPerSecond: 1e9}}})
+
+	s.submit("dispatched", 800, minute, hour, onPlatform("p1"), startingAt(s.now+30*second))
+	s.advance(second)
+
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 800)
+	s.handOff("job", 5*second)
+	s.advance(2500)
+	expectEqual(t, "whether the task is dispatched before the gap", ledger.AwaitsStart(s.tasks["dispatched"], s.now), true)
+}
