@@ -78,6 +78,8 @@ func findQuotaStart(now int64, task *ledgerpb.Task) int64 {
 	switch {
 	case ledger.GetReservedQuota(task)[ledger.QuotaPower] == 0:
 		return Never
+	case ledger.HasAdvanceReservation(task):
+		return max(now, task.Reservation[0].Start-lifecycle.StartLead) // Its instance counts from its commit on.
 	case hasLaterStart(task):
 		return max(now, task.Reservation[0].Start)
 	}

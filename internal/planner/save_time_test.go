@@ -282,3 +282,21 @@ func TestDispatchWaitsForTheSaveOfTheLeaseWhoseQuotaItTakes(t *testing.T) {
 	s.advance(2500)
 	expectEqual(t, "whether the task is dispatched before the gap", ledger.AwaitsStart(s.tasks["dispatched"], s.now), true)
 }
+
+func TestStartOfAWindowEndsOnlyTheLeaseWhoseQuotaItHasAwaited(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1700 * watt})
+	s.submit("job", 800, second, hour, mayOverrun, withGracePeriod(5*second), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 3*second)
+	s.submit("later", 800, second, hour, mayOverrun, onPlatform("p1"))
+	s.advanceOverruns(longRunTime, 3*second)
+	s.submit("window", 800, minute, hour, onPlatform("p2"), startingAt(s.now+2*second))
+	s.advance(1850)
+	s.submit("other/large", 1800, minute, hour, onPlatform("p0"))
+	s.expectSave("job")
+
+	s.advance(second)
+
+	s.expectFirstInstanceRunning("window")
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 800)
+}
