@@ -351,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical job that lost an overrun stopped another one for quota | [bug-marked-job-stops-overrun-for-quota](bug-marked-job-stops-overrun-for-quota.md) |
 | A shard's failover made a critical task drop a job | [bug-short-shard-outage-drops-job](bug-short-shard-outage-drops-job.md) |
 | A stop reserve defers the next task as unlikely | [bug-stop-reserve-defers-next-task](bug-stop-reserve-defers-next-task.md) |
+| A postponed lease kept its decision | [bug-postponed-lease-keeps-decision](bug-postponed-lease-keeps-decision.md) |
 | A preemption for power fenced a job without a save | [bug-power-preemption-skips-save](bug-power-preemption-skips-save.md) |
 | Some ways to take a job's quota skipped or repeated its save | [bug-quota-taken-without-save](bug-quota-taken-without-save.md) |
 | Any refusal let a cell unpack without a reservation | [bug-refused-unpacking-report](bug-refused-unpacking-report.md) |

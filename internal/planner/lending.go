@@ -198,6 +198,9 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 		if p.scratch.profile = profile; found {
 			task := lifecycle.CopyTask(old)
 			lifecycle.ReplaceProfile(now, task, profile)
+			if preemption.LowersPresentPower(now, old, profile) {
+				lifecycle.DecideTask(now, task, lifecycle.FindShortfall(budget, now, old))
+			}
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}

@@ -130,3 +130,21 @@ func TestUpdateMayNotEndABorrowerBeforeItsLease(t *testing.T) {
 	s.advance(3 * minute)
 	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
 }
+
+func TestBorrowerWhoseLongerLeaseBeginsLaterGetsANewDecision(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("owner", 1700, 8*minute, 9*minute)
+	s.reportNeed("owner", 1400)
+	old := s.submit("borrower", 1000, 100*second, 20*minute, withMinPower(350))
+	s.expectBorrowing("borrower", true)
+	// Its lease has 400 W. Any new one has the whole need, which is spare only after the owner.
+	s.reportNeed("borrower", 600)
+	s.advance(20 * second)
+	s.execute(s.newProgressCommand(s.tasks["borrower"], 0))
+
+	s.expectBorrowing("borrower", false)
+	task := s.tasks["borrower"]
+	expectEqual(t, "decision version", task.Decision.Version, old.Decision.Version+1)
+	expectEqual(t, "window_start", task.Decision.WindowStart, ledger.GetProfile(task)[0].Start)
+	expectEqual(t, "reason", task.Decision.Reason, umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER)
+}

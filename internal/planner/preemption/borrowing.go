@@ -63,13 +63,22 @@ func (r *reconciliation) allotBorrowedPower(o *occupant) {
 		demand.End = min(demand.End, end)
 		var found bool
 		if o.profile, found = FitLease(&r.budget, task, demand, o.profile); !found {
-			o.profile, o.powerClaim = nil, cmp.Or(o.powerClaim, Claim{Cause: CauseExpiry, Report: lifecycle.FindShortfall(&r.budget, r.now, task)})
+			o.profile = nil
+		}
+		if !found || LowersPresentPower(r.now, task, o.profile) {
+			o.powerClaim = cmp.Or(o.powerClaim, Claim{Cause: CauseExpiry, Report: lifecycle.FindShortfall(&r.budget, r.now, task)})
 		}
 	}
 	if len(o.profile) > 0 && getEnd(o.profile) <= o.releaseAt && task.Move == nil {
 		o.releaseAt = timeline.Forever // The job is planned to exit before any window needs its footprint.
 	}
 	r.addLease(o)
+}
+
+// LowersPresentPower reports whether profile, which is not empty, grants less at now than the task has. Its tenant must then get a new decision.
+func LowersPresentPower(now int64, task *ledgerpb.Task, profile []timeline.Grant) bool {
+	power := ledger.FindSegment(ledger.GetProfile(task), now).GetPower()
+	return power > 0 && (profile[0].Start > now || profile[0].Load.Power < power)
 }
 
 // canAwaitProfile reports whether the task would be deferred, and not stopped, if it lost its profile at now.
