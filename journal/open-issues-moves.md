@@ -17,7 +17,16 @@ One more copy of a cell's 60 states is about 1.2 TB, which takes one backplane 1
 only leaves the work on the cell that is expected to die. No acknowledged checkpoint or committed output depends on the single copy.
 
 A second attempt sent every handoff to two neighbors, as a small job's now goes [without a crosslink](crosslink-failures.md). Its evaluator runs did not end within their 280 s on a busy host, so it has no figures.
-It was not kept: each state would cross the source's backplane twice, and the second neighbor needs all of it, which is the same 16 minutes. The issue stays open.
+It was not kept: each state would cross the source's backplane twice, and the second neighbor needs all of it, which is the same 16 minutes.
+
+A third attempt gave every move the full chain again, now that [copies are deltas](measured-saves.md). It ran `generate failures --failure warn --platforms 2 --failures 6` with seeds 301 and 302, and with `--copy-ratios 0.2:0.2,0.41:0.6,0.85:0.58,0.2:0.2`.
+
+| Chain, at 7bad217c | Jobs that lose nothing | Mean minutes lost | The warned cell's use of its link |
+| --- | --- | --- | --- |
+| The target alone | 100%, 100% | 0.0, 0.0 | 0.88, 0.89 |
+| Full | 92%, 96% | 2.8, 2.0 | 0.13, 0.10 |
+
+Compressible states make the full chain far cheaper than it was, but one job in 12 to 25 still loses work in the announced failure alone, to guard against a second one within minutes. It was not kept, and the issue stays open.
 
 ## A silent platform costs a deadline
 
@@ -60,7 +69,15 @@ The choice there is between a fraction of a watt and the state on the cell.
 - Saving no state of an instance that has run through a shortage costs every job on that disk its unsaved work, although the agent cannot tell whether any of them wrote meanwhile. The first version missed a disk that was full for 13 s, because the agent probes only during its own operations. With a probe every 3 s, a job that had written nothing lost its work at its next call and ran again. A shortage between two probes would still escape.
 
 A second attempt looked for a counter that tells which job has met the full disk. In `/proc/PID/io`, a write that failed with `ENOSPC` looked exactly like one to a closed pipe: one call and no bytes.
-The issue stays open. A preallocated file system for each job would remove the cause, but needs a privileged agent, and was not tried.
+
+A third attempt tried the two ways to keep space for a job, outside Umbra and on a busy host.
+
+| Option | Result |
+| --- | --- |
+| A reserve file of 32 MiB, which a watcher deletes within 0.1 s once less than 16 MiB are free | Another process filled a tmpfs of 256 MiB, and took the reserve too. The job got `ENOSPC` in 20 of 20 trials. |
+| A preallocated ext4 image for each job, which `fuse2fs` serves in place of a privileged mount | It would remove the cause. But 64 MiB took 0.65 to 1.23 s instead of 0.18 to 0.22, and 2,000 small files 1.5 to 1.7 s instead of 0.06 to 0.11. It writes no journal, so a power loss could damage the state, and only root could open this host's `/dev/fuse`. |
+
+Neither was kept, and the issue stays open.
 
 ## A cut stalls a move
 
@@ -74,3 +91,6 @@ The issue stays open. A preallocated file system for each job would remove the c
 ## A move outlasts its deadline
 
 `move-outlasts-deadline` is [fixed](bug-move-outlasts-deadline.md), except for a job that saves only on its stop signal. There the fix failed and was undone: the abort [discarded the save](bug-deadline-abort-discards-save.md), which is worse than a late rejection.
+
+Reserved link time does not change that: the planner already begins no such move that it expects to be late, so what remains is a transfer that is slower than its estimate. The one other order is to reject at the deadline, and to commit
+the handoff afterwards. That was not built, because a finished task never changes, and a requeue in between would start from the older checkpoint. The late rejection loses no work.
