@@ -165,6 +165,7 @@ These describe the commits that they name.
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | The audit of gaps, leases, devices and pipelines | [audit-out-of-contact](audit-out-of-contact.md) |
+| The reported losses, run again before 0.3.0 | [reproductions-before-0.3.0](reproductions-before-0.3.0.md) |
 | The audit of 0.3.0 | [audit-of-0.3.0](audit-of-0.3.0.md) |
 | Wide runs of the simulation, where features meet | [simulation-of-combined-features](simulation-of-combined-features.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |

@@ -33,6 +33,23 @@ load averages of 40 to 140, so only the bytes are reliable. Generated states hav
 - Text takes more than with the peers because a stream gives up Zstandard when it lacks CPU time, which it did on this host.
 - In the first run, rsync and restic sent nothing for the raster, and so kept a wrong copy: tmpfs had not updated the time for a store through `mmap`. Umbra trusts no time there. The generator now sets it.
 
+### Repeated at 699470c5
+
+One run of `compare.py --states sqlite raster weights insertion`, on three cores of a busy host with the data in memory. The 128 files ran afterwards on a disk, with Umbra alone.
+
+| | Umbra | rsync | With 4 KiB blocks | restic | borg | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| SQLite, for each changed byte | 0.20 | 2.12 | 0.42 | 14.0 | 19.3 | 0.4 |
+| Raster | 0.50 | 5.15 | 1.24 | 6.74 | 7.78 | 2.5 |
+| Weights | **0.61** | 0.93 | 0.93 | 1.00 | 0.93 | 0.6 |
+| Insertion, in MB | 0.52 | 0.31 | 3.91 | 0.43 | 0.30 | 1 |
+| A raster's first copy | 0.44 | 0.62 | 0.62 | 0.67 | 0.77 | 0.55 |
+| MB read for a local point after 4 KiB in 128 files | 17 | | | | | 50 |
+
+The weights miss their target in this run, and met it with 0.58 in the first. A stream chooses its filters by the time that it waits, and three cells shared three cores here, which is the likely cause. Each [encoding by itself](#numbers) gives 0.59 or 0.61, so the target has almost no margin.
+
+`time_clients.py` with 1 GB on the same cores, in three alternating rounds: Python took 0.98, 1.09 and 1.15 times the command line's time to upload, and 0.75, 0.86 and 0.69 times to download. The target is 1.3.
+
 ## Scattered writes
 
 | Option | Judgement |

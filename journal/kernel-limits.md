@@ -53,8 +53,19 @@ Bare namespaces take 5 CPU-ms, so six cores could start 1,200 jobs a second. A p
 About 14%, spread over these, is ext4 searching for an inode that was not recently deleted. The next steps are fewer files for a job without
 data, and a prepared root that each sandbox clones.
 
-Slot use is bound by latency. On a busy host, a slot's cycle took 1.03 to 1.10 s, and the first 64 starts took 0.4 s. The target allows 53 ms
-for each job, that burst included. A successor starts only after the exit and its own start have committed, so this needs starts that are dispatched ahead.
+Slot use is bound by latency, and in the benchmark also by its length. These runs of 699470c5 had the benchmark's 64 slots, on three cores of a busy host with the data in memory. The times are from the tasks' records, as means for each cell.
+
+| Jobs of 1 s for each slot | Slot use | A first job, from its start to its exit | A later one | From an exit to the next start | Jobs of a cell |
+| --- | --- | --- | --- | --- | --- |
+| 10, as in the benchmark | 0.850, 0.835 | 1.26 to 1.41 s | 1.04 to 1.08 s | 28 to 100 ms | 155 to 163 |
+| 50 | 0.916 | 1.22 to 1.29 s | 1.05 to 1.06 s | 20 to 24 ms | 797 to 804 |
+
+- The target allows 53 ms for each job. The long run spends 54 ms between the start's commit and the exit, on the schedule's delivery and the sandbox, and 22 ms on the result's copies and the next commit. That alone limits it to 0.93.
+- The first 64 starts compete for the cores, which costs 0.2 to 0.35 s once.
+- A cell that is slightly faster takes more than its 160 jobs, and so begins an eleventh round of which most slots are empty. With the burst, that is the step from 0.92 to 0.84, and the first explanation had missed it.
+
+A successor starts only after the exit and its own start have committed. The target needs a successor whose sandbox is built ahead and which the cell starts by itself. [Dispatch](dispatch.md) does that only out of contact, and it was not extended.
+With the data on the shared disk and other load on those cores, three runs gave 0.64 to 0.77. On an idle machine, the benchmark gave 0.880 to 0.886 at 9a95d0d0, and Slurm 0.49.
 
 ## Isolation that changed results
 
@@ -75,3 +86,8 @@ for each job, that burst included. A successor starts only after the exit and it
 `deploy/vm/run` boots Linux 6.12 with systemd and cgroup v2, where the unit files pass. On emulated arm64, all of the sandbox's tests passed but two that
 depend on speed: an expected failure needs children that end between two samples, and a bound on CPU time was missed by 20 ms, and held in a second run.
 Three of four amd64 guests, all on an overloaded host, panicked at an `int3` where the kernel had just patched its code, probably a stale translation in QEMU 7.2.
+
+The arm64 run was repeated at 7bad217c, as an ordinary user in a delegated cgroup, and took 12 minutes. Of 64 tests, 62 passed, among them the expected failure of `pause-interrupts-calls-on-arm64`. One was skipped, since that kernel forbids `perf_event_open`.
+The expected failure of `unreaped-children-unmetered` again did not show, presumably because an emulated child outlives a sample. Process mode has not run on arm64.
+
+At 699470c5, `mpicc` and `mpirun -n 2` of Debian's Open MPI gave the right sum in explicit and in process mode.

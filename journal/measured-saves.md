@@ -19,6 +19,7 @@ The first plan matters because it chooses the partner, and a later change costs 
 
 On four platforms with seeds 301 to 303, which were not used for this choice, a destroyed cell costs 14.0, 14.8 and 13.9 minutes, and 72, 74 and 72 are at risk with a platform. The targets were 15 and 90.
 Declared sizes give 32.0 and 190 for seed 301. Incompressible states are unchanged: 31.7 and 194, against 31.2 and 195.
+At 699470c5, on two platforms with the new seeds 311 and 312, a destroyed cell costs 14.5 and 12.0 minutes, and 71 and 71 are at risk with a platform.
 
 On real processes, a program that declared 5 GB and wrote 36 MB was granted a checkpoint every 10 minutes on a link of 100 Mb/s. After its first point it had the 3 s that it requested.
 
@@ -40,6 +41,10 @@ Since d9c07141 a cell sent one periodic copy at a time, so each capture's and co
 | Paced (a43a7e36) | 62 to 95 | 7.0 to 8.4 |
 
 That is still above the 45 to 67 minutes that c299a07 had on another host. In one simultaneous run at a load average of 150, c299a07 lost 168, the paced build 106, and one with 32 copies in progress 125.
+Alternating with c299a07 on the same three cores of a busy host, with the data in memory and seeds 1 to 3, 7bad217c lost 83, 91 and 82 minutes, and c299a07 162, 154 and 154. So side by side the regression is gone.
+The goodput of those runs was lower, though: 0.884, 0.910 and 0.894, against 0.932, 0.925 and 0.913. The cause was not examined. Every promise held in the runs of 7bad217c.
+An earlier run with the data on the shared disk stopped answering after 87 s, and so violated P2 and P4. It had saturated that disk, with over 1,300 of its threads blocked there, and other clusters on the host timed out too. Its logs were not kept.
+
 What remains is CPU time, which this scale multiplies by 300: captures take 26%, the release of old versions 11%, and the senders with their encoding 4%.
 
 ## Parity
