@@ -66,6 +66,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Sessions and fencing over slow ground links | [slow-ground-links](slow-ground-links.md) | `agent`, `shard`, `planner/liveness` | Current |
 | Link plans, estimated contacts and holders out of contact | [link-plans](link-plans.md) | `planner/liveness`, `planner/replication`, `scenario` | Current |
 | Which copies go to ground cells | [ground-cells](ground-cells.md) | `planner/replication`, `agent` | Current |
+| The link targets on real processes | [link-measurements](link-measurements.md) | `planner`, `agent`, `consensus` | Current |
 | The leader's region | [leader-region](leader-region.md) | `server`, `consensus` | Current |
 | Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
 | Pipeline stages out of contact | [stages-on-board](stages-on-board.md) | `ledger`, `planner`, `agent/core` | Current |

@@ -71,6 +71,24 @@ its next contact, knows every arrival and splits jobs freely reaches 0.985, 0.96
 also most of the reachable loss here (6.8 of 11.6 points at 25%): their slack is often under a minute, in which only one or two platforms are in contact. The products, 0.936, 0.912 and 0.886, are an estimate of what an
 online planner of this kind could reach.
 
+## Large tasks before the horizon
+
+At 25% contact, tasks of 900 W or more finished 0.66 of their work, and the others 0.93. The figures are means of `scenario evaluate` over seeds 1 to 16 at 25%, where the planner gave 0.860. Differences below 0.004 are noise.
+
+| Change | Goodput |
+| --- | --- |
+| Fill free load from a thirtieth of the gap; a sixtieth; a hundredth; never | 0.863; 0.866; 0.862; 0.858 |
+| With a sixtieth: no limit on how often a job is postponed | 0.867 |
+| With a sixtieth: open the horizon at a third; at a tenth | 0.861; 0.860 |
+| With a sixtieth: order by work alone; also pack large tasks that outlast the gap; pack small ones last | 0.862; 0.861; 0.855 |
+| With a sixtieth: relocate small jobs | 0.862, and 0.992 of the accepted tasks finish instead of 0.999 |
+| Evict for a waiter (eight seeds, against 0.865) | 0.827, and 0.978 of the accepted tasks |
+| With the second row, throughout the contact: place pinned tasks; large ones that start at once; large ones at any time | 0.863; 0.868; 0.870 |
+| With large ones placed early: fill only with jobs that end in the gap; leave small tasks to a later platform | 0.865; 0.865 to 0.870 |
+
+Most changes only exchange small tasks for large ones. The early placement of large tasks was kept by itself, and ends when the horizon opens: applied beyond that, it cost critical work 0.011 at 10% contact.
+On seeds 101 to 124, it gives 0.921, 0.867 and 0.832 at 50%, 25% and 10%, against 0.912, 0.866 and 0.832. So its gain at 25% did not carry over to new seeds. [Link measurements](link-measurements.md) has the real runs.
+
 ## Points on board
 
 An instance still has one commit. Out of contact a new point replaces it, so the ledger sees only the last. A version that any report has named is never

@@ -30,7 +30,7 @@ vary, so it takes the shortest recent contact and gap. That case has not been me
 At 10% no two platforms are ever in contact at once, and only a connected cell could become a holder. Goodput hid this, because every link returns before the run ends.
 The time from the first contact after an exit to its acknowledgement showed it: the 90th percentile was 126 s, a whole orbit. A slow copy also retired every holder that was out of contact, although its crosslink worked.
 
-A job now gets a holder on the silent platform whose contact is next, and keeps it unless a connected cell can replace it. In a run of 260 s the 90th percentile was 1.4 s. The 99th was still 110 s, for a cause that was not found.
+A job now gets a holder on the silent platform whose contact is next, and keeps it unless a connected cell can replace it. In a run of 260 s the 90th percentile was 1.4 s. The 99th was still 110 s, for [a cause that was found later](link-measurements.md#results-that-are-acknowledged-an-orbit-late).
 Letting a holder accept data without a record was rejected: an agent deletes what its schedule omits.
 
 ## Estimates

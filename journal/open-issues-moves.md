@@ -39,6 +39,9 @@ Compressible states make the full chain far cheaper than it was, but one job in 
 
 The rejection is explicit, and the task keeps its last checkpoint for a requeue.
 
+**No fix is possible.** With one reachable platform, every copy is on it. If the call returns and that platform is then destroyed, an acknowledged checkpoint is lost, against P3. If it does not return, the job cannot finish.
+Nothing tells the two futures apart at the time of the call. Only another premise helps: ground cells are a second platform (`TestGroundCellsAcknowledgeCheckpointsWhileTheOtherPlatformIsSilent`), and `--local` asks for no acknowledgement.
+
 ## A task on a silent platform outlasts its deadline
 
 `silent-platform-outlasts-deadline`, seen by an independent test of the planner: a started task stayed suspended for over 110 s past its deadline, as in 0.1.0.
@@ -46,6 +49,9 @@ An accepted task has no rejection timer. Once its recovery window has passed, on
 
 One attempt had `recoverTask` reject such a task at its deadline. `TestTaskOnSilentPlatformEndsAtItsDeadline` then no longer showed the issue, but `TestJobEndCountsIfItsPlatformReturnsAfterTheDeadline` failed.
 Jobs keep running through a link outage, so the rejection discards the result of every job that has finished in time, and the leader cannot tell those from the others. That is worse than a late decision, so the attempt was not kept.
+
+**No fix is possible.** Take two runs that differ only on the silent platform: in one the job has succeeded in time, and in the other it has not. The servers receive the same messages in both, so they decide alike.
+A final decision at the deadline either discards a finished result or reports a success that did not occur. A link plan only tells when the answer arrives, which `umbra task get` shows. P4 concerns deferred tasks, and this one is accepted.
 
 ## Reception exceeds the heat limit by under 1 W
 
