@@ -2,7 +2,7 @@
 
 A server had three mechanisms: huge pages, threads that touched free pages ahead of their use (in assembly, since the write
 raced with the heap's users), and a pacer that started each collection by time and growth. Only huge pages had been measured
-alone, at 35%. The others had landed together with other changes.
+alone, at 35%. The others were committed together with other changes.
 
 We ran all four combinations of the other two, alternately, three times each, on an idle 32-core machine:
 `taskset -c 0-15 umbra bench --rate 55000 --duration 8s --warmup 2s --checked-rate 0 --fleet-cpus 16-31`, on an empty fleet.

@@ -68,7 +68,7 @@ runs already passed, so the question was what they did not cover.
    the Python client, a restore and a bulk load.
 2. Reading the code against the contracts of its libraries and the kernel;
    [library-assumptions.md](library-assumptions.md) has each verdict.
-3. Reading the commits to the core packages as they landed, and the lines that they removed from tests and checkers.
+3. Reading the commits to the core packages as they were merged, and the lines that they removed from tests and checkers.
 4. A script or a fault for each suspicion.
 
 Random faults mostly retrace what the simulation has covered. The faults were where two features meet, or where two
@@ -279,7 +279,7 @@ floods, ramps, forecasts and slot moves ran between the faults.
 
 - **1b4c312, 300 s.** Power loss of one, two and all servers, of one and all platforms, and of everything. Two-way and one-way partitions of
   servers, a partitioned platform, a clock one hour ahead, a wiped server, a wiped platform, and a disk at 20 IOPS.
-- **8cccaca, 135 s.** It was built as 1b4c312 with the fix, before that landed. Power loss of one server, of everything, and twice of all
+- **8cccaca, 135 s.** It was built as 1b4c312 with the fix, before that was merged. Power loss of one server, of everything, and twice of all
   platforms, once with one machine returning 2 s early to provoke fault 26. Two-way and one-way partitions of servers, a wiped server and a wiped platform.
 
 | Commit | Servers, shards | Calls | Tasks | Moves | Outputs | Violations |

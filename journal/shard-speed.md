@@ -44,7 +44,7 @@ for them. Prefetching is plain loads in short loops, whose misses the processor 
 takes 3 µs and a submission 8.5. It does nothing for a submission, whose cell is unknown until the search ends, and little
 for Go's string maps, whose lookup is too long for several to overlap.
 
-Pacing the collector by time landed together with huge pages, and its own gain was not measured; the first row
+Pacing the collector by time was committed together with huge pages, and its own gain was not measured; the first row
 has a fixed `GOGC`.
 
 Generated marshalling code (vtprotobuf) was considered and not built in this round. Moving the encoder removes all of its
