@@ -300,3 +300,20 @@ func TestStartOfAWindowEndsOnlyTheLeaseWhoseQuotaItHasAwaited(t *testing.T) {
 	s.expectFirstInstanceRunning("window")
 	expectEqual(t, "power of the saving job", s.sumPower("job"), 800)
 }
+
+func TestWindowWithSlackWaitsForTheSaveOfALeaseThatAnExtensionDisplaces(t *testing.T) {
+	const memory = cellMemory / 10 * 4
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(memory), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 5*second)
+	extended := s.submit("extended", 100, 10*second, hour, withLongMaxDuration, withMemory(memory), onPlatform("p0"))
+	s.submit("window", 100, minute, hour, withMemory(memory), onPlatform("p0"), startingAt(extended.Reservation[0].End))
+
+	s.advanceOverruns(longRunTime, 11*second)
+
+	var violation error
+	if task := s.tasks["job"]; task.Epoch > 1 {
+		violation = fmt.Errorf("task = %v, expected a save time before its eviction", task)
+	}
+	require.ExpectedFailure(t, "eviction-omits-save", violation)
+}
