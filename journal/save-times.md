@@ -25,6 +25,12 @@ Three exceptions were deleted: no wait for a job that had run for under 1 s sinc
 a window could only be postponed beyond the end of the save. A task now also waits for a postponed job to resume and handle its stop signal.
 A move to a cell where it must evict first saves on its source; that test had counted the victim's save time twice.
 
+Later sweeps added these. A gain in time, such as an earlier window or a borrower's reservation, never costs a lease its save. A start counts the leases that it
+evicts because another job has outlasted its reservation. The wait is halved down to 100 ms instead of 1 s if the task fits only a little later.
+
+An independent test on real processes found two more, which need a quota. A dispatch took its quota at once, so it now waits for a save in progress.
+A window took its quota at its commit, 100 ms before the start that the leases had been cut to, which emptied a second lease. The contention workload has no gaps, and so cannot show the first.
+
 **A wrong step.** The first form of the frozen save applied to every job with `forbid_suspension` and no profile. It fenced one with a stop signal
 whose deadline had just been extended, and which used to continue (1 of 6,000 seeds). It now needs a job that can save while it is frozen.
 
@@ -40,7 +46,7 @@ whose deadline had just been extended, and which used to continue (1 of 6,000 se
 ## Lower ranks and critical windows
 
 A job that has outlasted its reservation, and has yet to report that, is not on the timeline, so a critical window waited for it until its rejection.
-It now waits for half of its slack, and is then nominated again. That closed `lower-rank-blocks-critical-task`.
+It now waits for half of its slack, and is then nominated again. One that awaits a job's exit for its quota tries again at that exit, and not up to 500 ms later. That closed `lower-rank-blocks-critical-task`.
 
 ## Measured
 
@@ -52,6 +58,22 @@ Contention seeds that failed. The checker changed in between: it judges urgency 
 | With firm leases, waits in every fit, and critical windows | 08b970b7 | 4,000 from 4,000,000 | 4 |
 | With quota from the start, and saves on the own cell | 08b970b7 | 4,000 from 4,010,000 | 2 |
 | With frozen saves | Without the exemption | 6,000 from 4,020,000 | 5 |
+| 117d5cc2 | The same commit | 7,000 from 4,030,000 | 8 |
+| With waits for promoted borrowers | 117d5cc2 | 7,000 from 4,040,000 | 6 |
+| fc859f5d | The same commit | 8,000 from 4,050,000 | 6 |
+| 2625ff05 | The same commit | 20,000 from 4,100,000 | 24 |
+| 2122168a | The same commit | 3,000 from 4,200,000 | 6, which all fail at 2625ff05 too |
+
+The command is `go test ./internal/harness/simulation -run 'TestContentionWorkload$' -first-seed N -seeds K -max-failures K`. The 24 seeds, less 4,100,000:
+
+| Class | Seeds | State |
+| --- | --- | --- |
+| An update raised a limit at which the cell had just ended the job | 79, 1367, 1748, 3940, 5423, 6010, 10129, 12255, 12608, 14838, 19418 | `raised-limit-repeats-work`. Before 4e016b47 the task failed, which this rule does not flag. |
+| A window came to need a lease's memory shortly before its start | 7091, 8679, 11674, 19301 | `eviction-omits-save` |
+| A critical task evicted a suspended job with a stop signal | 11412 | `eviction-omits-save` |
+| A suspended job was rejected before its scheduled eviction | 8469, 14728 | Probably `extension-costs-deadline`, as in two earlier seeds |
+| A critical window was reviewed, and the eviction names another window | 2009, 2136, 14331 | Not diagnosed further. The rule expects the reviewed window's id. |
+| Others: one restart too many, a preemption for no task, an urgent extension of a peer | 1087, 6927, 18392 | Not diagnosed |
 
 Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated by a41727b4 with seeds 7101 to 7103:
 
@@ -64,7 +86,10 @@ Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated b
 
 - `eviction-omits-save` remains for a job with `forbid_suspension` that needs power for its stop signal. Its stop reserve takes only free load, so a postponed job can resume right behind it.
   Reserving the grace period with the first extension does not work: the agent reports the overrun only when that extension is used up.
+  It also remains for a window whose claim on a lease arises late. Only the first lease of an overrun postpones a window; `ReconcileCell` would have to do that for every claim.
+  A critical task does not wait for a suspended job's power. Under a quota its window would hold the quota that the job needs, so that wait was not built.
+- `extension-costs-deadline` is new. Extensions of half the time to the deadline would leave slack, but others could then reserve behind the job. That was not tried.
 - `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.
 - Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
   One still controls something: only rejections with `DEADLINE_UNREACHABLE` count toward a tenant's trial. The others choose the text of a message.
-- The planner has 26,154 lines without tests, and had 19,315 at a41727b4. That includes pipelines, gaps, lending and devices.
+- The planner has about 26,200 lines without tests, and had 19,315 at a41727b4. That includes pipelines, gaps, lending and devices.
