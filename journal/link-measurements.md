@@ -87,7 +87,11 @@ IP bytes to the agents of a platform of 16 cells, behind the packet proxy, over 
 | One a cell, 700 ms | 25.8, 26.1, 26.1 | 90, 93, 93 | 16.5, 13.6, 23.5 |
 | One process for the platform, 700 ms | 1.7, 1.7, 1.7 | 56, 56, 46 | 4.2, 3.0, 13.8 |
 
-A reconnection is the bytes around a gap of 3.75 or 7 s, less the mean of a full cell for that time. Checkpoints come in bursts, so it is imprecise: the third runs probably met one. At 700 ms each cell made six connection attempts.
+A reconnection is the bytes around a gap of 3.75 or 7 s, less the mean of a full cell for that time. Checkpoints come in bursts, so this does not separate the changes: four more runs of the last row gave 5.6, 11.6, 15.3 and 15.2 kB.
+That target is therefore not shown to be met. At 700 ms each separate agent made six connection attempts.
+
+In the third run of the last row, 19 of 1,920 tasks had a new epoch without a move, or the reason `CELL_LOST`. The agent had been without its sensor for 12 s, before the gap, while further fleets started on its cores. That is the likely cause, but the
+tasks' histories were not kept. The other eight runs and the four repetitions had none.
 
 **What the idle bytes are.** The rows' connection counts separate two terms. A certificate check opens a TLS connection about every 45 s, for about 3 kB, which is 8.5 kb/s for 16 agents. The rest is heartbeats of about 140 bytes each, of which 126 are
 the headers of TCP, IP and TLS and the acknowledgement of the reply: 38 kb/s at 50 ms, and 17.5 at 700 ms.
