@@ -23,6 +23,18 @@ Imports from a registry were not tried.
 | An upload whose three cells fell silent failed on every repetition, although others were connected | Only a commit replaced silent replicas, and that needs one cell that takes the data | A repeated upload moves if connected cells can complete it. Otherwise it keeps its staged parts for the next contact |
 | A task whose deadline or `max_duration` was raised in a gap failed at the old limit | The cell enforces what it knows, and the ledger took that for the job's fault. The audit's `time_limits` found it in contact, 120 ms before the old deadline | The job restarts without using an attempt. Refusing updates in a gap would have left the race in contact |
 
+### Saves under contention
+
+A script submitted about 55 programs in 80 s to 3 or 6 cells: with a stop signal or automatic checkpoints, some without suspension, a third of them overrunning, all with minutes of slack. It added drains, maintenance, cuts or gaps, and
+in most runs a power quota. Each program prints its step, so its logs show what a resume has lost. Runs without gaps lost nothing in 81 resumes. With gaps, 7 of 220 resumes lost work, all in runs with a quota.
+
+| Cause | Outcome |
+| --- | --- |
+| A suspended job got its power and its move together, at contact. The heat of the transfers delayed the power, and the agent took that for a cut, and began the move without the stop signal | Fixed: the move waits for a grant that is only delayed |
+| A task that waited for a save was dispatched, and so took its quota at once | Open as `dispatch-shortens-save`. Counting the quota from the planned start would let backfill exceed it, and postponing the dispatch can cost the window. Neither was built |
+
+One trace shows each cause. Two more losses match the first, and one the second. Two were not diagnosed: in both, an overrunning job lost its quota and was evicted without a save, within seconds of a gap.
+
 ## The audit's new rules
 
 A schedule on an interval of 2 s and one on artifacts run through every fault, and are replaced every few seconds. Each occurrence must have one whole run, from one definition. A webhook, whose receiver
@@ -36,6 +48,8 @@ A review found five exceptions too wide. Each now has a planted violation just o
 | `completion` | "Did not exit" for any job; any end of two canaries of a gap | Only for programs; a cancellation for one, and a missed deadline for the other only in a disturbed or unplanned gap |
 | `limit_cuts` | Any limit in a gap | The highest true limit since the last contact |
 | `stage_starts` | A dependency without a recorded exit | Nothing: the time of its success replaces the event |
+
+A wrong guess: the first fix of the raised time limit passed its planner test and did nothing on real processes, because the agent copies an exit report field by field.
 
 ## What the audit does not check
 

@@ -81,3 +81,17 @@ One replacement is weaker: jobs that overrun on one quota could not stop each ot
 - `shortened-job-waits-behind-windows` is an open bug: a plan could reserve until the deadline, as it does for a critical task. It was the only entry without a test.
   A wrong guess was that any later window shows it. The job preempts a long one, and waits only for one that seems to leave it time.
 - `restore-adds-input-to-stage` and `webhook-misses-replaced-state` were in the manual, and had neither an entry nor a test.
+
+## A second review
+
+The audit's author read the changes that the reviewer, the planner's author and the maintainer of CI had made to checks themselves.
+
+| Change | Verdict |
+| --- | --- |
+| The three exemptions for the task that an eviction names | Approved. Each needs that task's ID in the ledger's record, and has a planted violation beside it. They trust the planner to name the right task, which must still outrank the job and be urgent or uninterruptible, or hold a window on its budget. |
+| Any reservation no longer excuses the lost save of an overrun | Stricter. |
+| A borrower has the rank of a lease | Approved. The manual says so, and the other task must still have a reservation and be urgent. |
+| `TestThrottledJobKeepsItsShareAndSuspendedJobStops` | Stricter: it measures the share, where the old test counted signals. It failed with 20 times the share, and without the suspension. A busy host can hide an excess, but cannot fail it. |
+| The demo's evacuations are checked only with `-idle-host` | Approved, since CI runs the unchanged assertions with that flag. The promises are checked in every run. |
+
+The simulation's rule for save time is off during a fault. Real processes found [two lost saves](audit-of-0.3.0.md#saves-under-contention) near gaps.
