@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from itertools import compress, pairwise
 
 from api import RETRYABLE_CODES, Json
+from gap_checks import DELIVERY_SECONDS
 from history import (
     APPROVAL_THRESHOLD_WATTS,
     COUNT_TENANT,
@@ -258,7 +259,11 @@ def list_allowed_ends(history: History, task: Json) -> set[str]:
     if labels.get("role") == "cancelled":
         return {"TASK_STATE_SUCCEEDED", "TASK_STATE_CANCELLED"}
     gaps = (gap for gap in history.events["gap"] if list(get_key(task)) in gap["keys"])
-    if labels.get("role") == "punctual" and any(not (gap["is_planned"] and gap.get("is_undisturbed")) for gap in gaps):
+    submitted_at = min((call["time"] for call in history.list_calls(get_key(task), "SubmitTask")), default=0)
+    if labels.get("role") == "punctual" and not all(
+        gap["is_planned"] and gap.get("is_undisturbed") and submitted_at < gap["start"] - DELIVERY_SECONDS
+        for gap in gaps
+    ):
         return FINAL_STATES - {"TASK_STATE_CANCELLED"}
     return {"TASK_STATE_SUCCEEDED"}
 

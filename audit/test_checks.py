@@ -569,6 +569,13 @@ class ChecksTest(unittest.TestCase):
             set_value(events, "running.commit.tasks", [lessee, waiting | window])
             self.assertEqual(bool(find_violations("quotas", events)), is_violation)
 
+    def test_canary_of_a_planned_gap_may_miss_its_deadline_only_if_it_was_submitted_too_late(self) -> None:
+        events = build_overrun_events()
+        set_value(events, "gap.is_planned", True)
+        for second, is_violation in ((3.4, True), (3.6, False)):
+            set_value(events, "submit.time", ORIGIN + second)
+            self.assertEqual(bool(find_violations("completion", events)), is_violation)
+
     def test_lost_occurrence_is_found_although_the_schedule_does_not_count_it(self) -> None:
         events = {name: event for name, event in build_schedule_events().items() if not name.startswith("final_4")}
         set_value(events, "schedule.schedule.runCount", "2")

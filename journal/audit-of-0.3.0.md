@@ -31,7 +31,7 @@ in most runs a power quota. Each program prints its step, so its logs show what 
 | Cause | Outcome |
 | --- | --- |
 | A suspended job got its power and its move together, at contact. The heat of the transfers delayed the power, and the agent took that for a cut, and began the move without the stop signal | Fixed: the move waits for a grant that is only delayed |
-| A task that waited for a save was dispatched, and so took its quota at once | Open as `dispatch-shortens-save`. Counting the quota from the planned start would let backfill exceed it, and postponing the dispatch can cost the window. Neither was built |
+| A task that waited for a save was dispatched, and so took its quota at once | Fixed in 829283fd: no task is dispatched on the quota of a lease that is saving |
 
 One trace shows each cause. Two more losses match the first, and one the second. Two were not diagnosed: in both, an overrunning job lost its quota and was evicted without a save, within seconds of a gap.
 
@@ -45,11 +45,26 @@ A review found five exceptions too wide. Each now has a planted violation just o
 | Rule | Excused before | Excuses now |
 | --- | --- | --- |
 | `starts` | Any start on a draining cell that ever had a maintenance | A window that was reserved before the drain of that maintenance |
-| `completion` | "Did not exit" for any job; any end of two canaries of a gap | Only for programs; a cancellation for one, and a missed deadline for the other only in a disturbed or unplanned gap |
+| `completion` | "Did not exit" for any job; any end of two canaries of a gap | Only for programs; a cancellation for one, and a missed deadline for the other only in a disturbed or unplanned gap, or after a late submission |
 | `limit_cuts` | Any limit in a gap | The highest true limit since the last contact |
 | `stage_starts` | A dependency without a recorded exit | Nothing: the time of its success replaces the event |
 
 A wrong guess: the first fix of the raised time limit passed its planner test and did nothing on real processes, because the agent copies an exit report field by field.
+
+## The run under load
+
+At 2122168a, with seed 4, three servers, 8 cores and data in memory, on a host with a load average of 200 to 250. It took 12 minutes. These 17 of the audit's faults ran in this order:
+
+`wipe_agents`, `kill_everything`, `corrupt_then_drain_agent`, `kill_servers`, `add_shard_with_cells`, `pause_servers`, `roll_back_servers`, `cut_without_quorum`, `gap_with_failover`,
+`degrade_cell`, `move_slots_during_failovers`, `kill_agents`, `forecast_ramp`, `gap_with_agent_restarts`, `cut_during_failover`, `rotate_token_key`, `gap_with_failing_cell`.
+
+It recorded 18,314 tasks, 80,592 commits, 43 moves, 208 resumed programs, 12,301 outputs, 387 scheduled runs and 804 deliveries. 62 of the 64 checks found nothing, among them all on
+durability, outputs, budgets, schedules and webhooks.
+
+| Check | Violation | Outcome |
+| --- | --- | --- |
+| `time_limits` | Two programs were ended 0.6 and 0.7 s before their deadlines. One was within its declared duration, on a reservation that was 0.6 s shorter. The other's extension had not reached its cell | Open as `deadline-ends-job-early` |
+| `completion` | A canary with a deadline in its gap was rejected | The audit's error: it was submitted 3 s after the gap had begun. The rule now requires a submission 1.5 s before it |
 
 ## What the audit does not check
 
@@ -62,4 +77,4 @@ Compared with P1 to P5 and the rules of [Guarantees](../docs/guarantees.md):
 
 ## Wrong guesses
 
-- Two runs on 4 cores of a host with a load average of 300 to 2,400 reported refused submissions, unfinished cohorts and slow repair. Calls took 1.3 s on average. The audit needs the 8 cores that its README names.
+- Two runs on 4 cores of a host with a load average of 300 to 2,400 reported refused submissions, unfinished cohorts and slow repair. Calls took 1.3 s on average. The audit needs the 8 cores that its README names. A third, on 8 cores of that host, was interrupted before its checks; one of its two cohorts had not finished 90 s after its gap, which was not diagnosed.
