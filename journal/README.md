@@ -151,6 +151,7 @@ These describe the commits that they name.
 
 | Subject | Entry |
 | --- | --- |
+| Upgrades and restores from each earlier release | [upgrade-to-0.3.0](upgrade-to-0.3.0.md) |
 | The first complete commit | [baseline](baseline.md) |
 | The tuned planner against that baseline | [alternating-runs](alternating-runs.md) |
 | What the fault runs found | [fault-runs](fault-runs.md) |
