@@ -29,10 +29,12 @@ import (
 const waitingDelay = 2 * time.Hour
 
 // Options.HasLongJobs fills the fleet with fillRatePerCell requests a second for each cell, within these bounds.
+// maxShardFillRate is what one shard decides without a queue, and maxFillRate what one generator sends.
 const (
-	fillRatePerCell = 2
-	minFillRate     = 5_000
-	maxFillRate     = 15_000
+	fillRatePerCell  = 2
+	minFillRate      = 5_000
+	maxShardFillRate = 15_000
+	maxFillRate      = 60_000
 )
 
 // Options configures Run.
@@ -193,7 +195,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	}
 	report := &Report{Cluster: r.describeCluster(), Protocol: r.Protocol, CellCount: len(cells)}
 	fmt.Fprintf(r.Progress, "measuring %s, with %d cells\n", report.Cluster, report.CellCount)
-	phases := r.listPhases(len(cells))
+	phases := r.listPhases(cells)
 	for index, phase := range phases {
 		isPreparation := index < len(phases)-len(r.Rates)
 		if isPreparation {
@@ -266,10 +268,15 @@ func (r *run) newPreparation(taskCount int, rate float64, startDelay time.Durati
 }
 
 // listPhases returns the preparations, and then one phase for each rate.
-func (r *run) listPhases(cellCount int) []load.Phase {
+func (r *run) listPhases(cells []*umbrav1.Cell) []load.Phase {
 	var phases []load.Phase
 	if r.HasLongJobs {
-		phases = append(phases, r.newPreparation(scenario.LongJobsPerCell*cellCount, float64(min(max(fillRatePerCell*cellCount, minFillRate), maxFillRate)), 0))
+		shards := map[uint32]bool{}
+		for _, cell := range cells {
+			shards[cell.Shard] = true
+		}
+		fillRate := min(max(fillRatePerCell*len(cells), minFillRate), maxShardFillRate*len(shards), maxFillRate)
+		phases = append(phases, r.newPreparation(scenario.LongJobsPerCell*len(cells), float64(fillRate), 0))
 	}
 	if r.WaitingCount > 0 {
 		phases = append(phases, r.newPreparation(r.WaitingCount, r.Rates[0], waitingDelay))
