@@ -160,7 +160,7 @@ These describe the commits that they name.
 | The tail of a wave with stateful jobs | [stateful-tail](stateful-tail.md) |
 | 64,000 cells on 15 servers | [scale-out](scale-out.md) |
 | 64,000 connections at 1.2 times the budget | [full-load](full-load.md) |
-| 64,000 cells with jobs of hours, planned and not run | [scale-100x](scale-100x.md) |
+| 64,000 cells with jobs of hours | [scale-100x](scale-100x.md) |
 | The cost of each command and method | [interface-timings](interface-timings.md) |
 | The design review before 0.1.0 | [design-review](design-review.md) |
 | The design review before 0.2.0 | [design-review-0.2.0](design-review-0.2.0.md) |

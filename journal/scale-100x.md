@@ -20,20 +20,41 @@ Fewer shards would omit the load that grows with their number: the publisher's, 
 | Simulator | 0.3 to 0.8 cores | Up to 8 cores, in one process | 1 |
 | Load and check | 1 core for 20,000 requests/s | 3 cores for the fill | 1 |
 
-That is 26 machines, once, for about a quarter of an hour.
+That is 26 machines, once. They were held for 16 minutes.
 
-## The run was not made
+## The run
 
-Its preparation ended after the last time at which it could start before the release. **The question is open, and no figure here was measured at 64,000 cells.**
-From one shard, we expect a cut of 4,000 cells to take 1.8 to 2.1 s at best, and longer on 8 shared cores or on a server that leads two shards.
-We expect the p99 to miss 100 ms, since one shard has 83 to 100 ms in a ramp without a network, and jobs of seconds had 78 to 130 ms on such machines.
-
-This procedure ran once on one machine, with 4 servers, 4 shards, 256 cells, 200 requests/s and phases of 12 s. No request was unanswered, and no promise was violated among 11,616 checked tasks.
+One run, at c49f67e7 with a faster fill. It was rehearsed on one machine with 4 shards and 256 cells.
 
 1. [bench/multihost](../bench/multihost/main.go) provisions the cluster, with `--shards 16 --platforms 4000 --agents 400`.
 2. The simulator gets `--orbits --direct-transfers`, and each agent `--session-per-cell --disable-exec --storage 20TB`.
-3. `umbra bench --config cluster.json --long-jobs --tenants 300000 --rate 230,40000,40000,40000 --warmup 2s --duration 40s` fills the fleet, and runs four phases.
+3. `umbra bench --config cluster.json --long-jobs --tenants 300000 --rate 230,40000,40000,40000 --warmup 2s --duration 40s --checked-rate 400` fills the fleet, and runs four phases.
 4. `umbra limit set` cuts every platform to 0.65 and restores it in the first phase. It begins a ramp of 90 s to 0.65 with the third.
-5. One server is stopped for good as the fourth phase begins.
+5. One server is killed for good as the fourth phase begins.
 
-The benchmark fills at 15,000 requests/s at most, whatever the number of shards, so 8.8 million tasks take ten minutes. Raise `maxFillRate` for this run.
+The machines were virtual, with tunneled networks and round trips of at least 3 ms. In the last two phases their hosts withheld 2% to 43% of a server's CPU time (steal; median 15%),
+and up to 40% of an agent machine's. Servers were 36% to 54% busy, with 8.5 to 10.9 GB and 2.3 GB of disk.
+
+| Phase | Decided a second | Unanswered | p50 and p99 of the decided, ms | A publication commits in, s |
+| --- | --- | --- | --- | --- |
+| Fill: 8.8 million tasks at 60,000 a second, of which 3.8 million are accepted | 50,600 | 15% | 63; 11,000 | |
+| The cut, at 230 a second | 231 | None | 18; 698 | Median 5.1, at most 16.8 |
+| Its restoration | | | | Median 1.5, at most 3.6 |
+| 40,000 a second, without a change | 39,900 | None | 32; 1,361 | |
+| The ramp | 26,800 | 30% | 291; 11,500 | Median 12.6, at most 32.5 |
+| One server is lost | 24,900 | 35% | 311; 27,000 | At most 0.7 |
+
+The check of 107,936 tasks and every cell found violations of P2 only: 4,482 late publications, 9,802 metered samples over a limit, and one reservation over a limit.
+The 20 metered samples that the report lists exceed a falling limit by 0.2%, in the ramp. The history was too large to fetch, so the rest were not examined.
+
+**The answer is no.** P2 does not hold in a cut of this fleet on these machines, a cut takes 17 s and not 2, and the p99 is 14 times its target even without a change.
+The server was not lost during the ramp, as planned: the third phase waited 75 s for its unanswered requests, and the ramp ended meanwhile.
+
+## What limits it
+
+We expected a cut of 4,000 cells to take 1.8 to 2.1 s, from one shard that had 32 idle cores. Here a leader had 8 cores less the steal, and shared them with two followers that applied their own cuts at the same time.
+A quarter of the cores, with 43% of those withheld, predicts 14 s if the cut's planning scales with cores, which is near the slowest publication. No profile was taken, so this is an estimate.
+The servers were half idle on average while queues overflowed, as expected if each shard's serial loop is the limit. Requests that wait for the slowest shard then decide the p99.
+
+A cut [revises every job that it sheds](scale-10x.md), so its cost grows with the jobs. Reaching the target needs the other design, in which only the limit is committed, and which was not built.
+Until then a fleet of this size needs smaller shards, on servers with cores of their own. How small was not measured.

@@ -100,7 +100,7 @@ The figures at 1x are from three runs of the independent load program at 6748866
 | A filtered page in 50 ms | Met in the store [among 6 million tasks](list-indexes.md), with 20 ms. Through the API among 920,000, eight filters took 2 to 12 ms and a large tenant's running tasks 46 to 52 ms. **Missed** for one cell's running tasks: 1.2 to 1.6 s for all their pages | No index has the cell, so that list reads all 400,000 started jobs, at 3 to 4 µs each. With an index it would read 60 |
 | `/metrics` in 50 ms | Met between faults: 31 and 47 ms. **Missed** in earlier runs, with 130 to 182, and just after the fill, with 291 | Seven or more pages of cells, one after another, each of which waits for the loop. The floor is the 31 ms of an idle loop |
 | The summary in 50 ms | **Missed:** 81 and 87 ms between faults; 259 to 375 in earlier runs, and 655 just after the fill | The same pages, and then 40 to 50 ms more, presumably to sort, encode and compress 770 kB. Viewers share a summary for at least a second |
-| 100x | **Not run** | [Its own entry](scale-100x.md) has the estimate |
+| 100x | **Missed** | [Its own entry](scale-100x.md): a cut takes 17 s and breaks P2 |
 | Keep: a goodput of 0.95 in `wave` | Not run here; [the manual](../docs/performance.md) has it | |
 | Keep: 20,000 decisions/s at a p99 of 50 ms | **Met in only 3 of 12 runs**, against 7 of 12 for a41727b4 | [The loop is 90% busy](speed-after-lifecycle.md#the-loop-has-less-spare-time), and ends near 22,000 a second |
 | Keep: a gap of 40 ms | Met: 27 to 39 ms | |
