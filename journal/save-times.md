@@ -75,6 +75,10 @@ The command is `go test ./internal/harness/simulation -run 'TestContentionWorklo
 | A critical window was reviewed, and the eviction names another window | 2009, 2136, 14331 | Not diagnosed further. The rule expects the reviewed window's id. |
 | Others: one restart too many, a preemption for no task, an urgent extension of a peer | 1087, 6927, 18392 | Not diagnosed |
 
+At 2122168a, from seed 4,200,000, the eviction workload passed 2,500 seeds, the fleet workload 2,000 and the ground workload 1,500. The pipeline workload failed 1 of 400:
+in seed 4200002 an agent restarted while a stage that had exited on board still awaited its producer's result, and the stage was recalled. The rule against discarding an ended
+job exempts a restart by its reason code, and the recall replaces that with `WAITING_FOR_DEPENDENCIES`. Whether the agent could have kept that result was not checked.
+
 Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated by a41727b4 with seeds 7101 to 7103:
 
 | Scenario | a41727b4 | 117d5cc2 |
