@@ -3,7 +3,7 @@
 **Question.** The planner was tuned in virtual time, and one run on an idle host agreed with it (0.955 against
 0.956). Does the gain hold in alternating runs on fresh seeds?
 
-**Result.** Only in part. [Performance](../docs/performance.md) has the table. Goodput was 0.849, 0.936 and 0.938
+**Result.** Only in part. Goodput was 0.849, 0.936 and 0.938
 against the baseline's 0.910, 0.902 and 0.903, while virtual time gives 0.947 to 0.950 for the same files. The
 host was contended in all six runs, which was not intended.
 
