@@ -1,7 +1,7 @@
 # The measurements of 0.3.0
 
 These are the runs behind [Performance](../docs/performance.md), by someone who wrote none of the code. The authors of three areas measured their own rows: [tenants and the mission](real-tenants.md),
-[links](link-measurements.md), and [6,400 cells](scale-10x.md). Bug fixes landed after each of the commits below, and no timed run was repeated on the release's last commit.
+[links](link-measurements.md), [6,400 cells](scale-10x.md) and [64,000](scale-100x.md). Bug fixes landed after each of the commits below, and no timed run was repeated on the release's last commit.
 
 ## Method
 
@@ -141,5 +141,5 @@ The host's load average was 100 to 200, so these times are not comparable with t
 
 ## Figures that were dropped
 
-These were not repeated, and remain in [the page of 0.2.0](measurements-0.2.0.md): every run on several machines or shards, `overload` and lost work on real processes, `day`, the joint bound, shared inputs,
+These were not repeated, and remain in [the page of 0.2.0](measurements-0.2.0.md): its runs on several machines or shards, `overload` and lost work on real processes, `day`, the joint bound, shared inputs,
 the comparison with etcd, JSON requests, floods, background work, arrays, and a move of 4 GB in process mode.
