@@ -12,6 +12,7 @@
 | A cut and a ramp against a backlog, with the checker | 699470c5 | Every promise holds on 640 and on 1,280 cells. The cut commits in 2.0 s on both. |
 | The same with stateful jobs, on 640 cells | 699470c5 | The cut commits in 1.0 s, and the longest overcommitment in the ramp is 0.6 s. |
 | Earlier bugs of moves and stop signals, 10 | 699470c5 | All pass |
+| Earlier bugs of checkpoints and jobs, and earlier known issues, 88 | 5c4d93f6 | 86 pass, and two missed their triggers. One read a task that showed no move, and passed in two further runs. The other's job changes too little to get a recovery point now; a copy whose job rewrites 30 MB a second passes. |
 
 The cut of 6,400 cells was not run with its script; [scale-10x](scale-10x.md) has runs of the same load. Nor were the other scripts of earlier bugs run here.
 
