@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -47,6 +48,14 @@ func (d *cellDisk) findIntactVersion(id uint64, content *ledgerpb.Content) *stor
 		}
 	}
 	return nil
+}
+
+// hasConflict reports whether the disk has the version of content with other data, as after a rolled-back cell has reused a granted epoch.
+// A real store never replaces such a version (checkpoint.ErrConflict), and a real agent does not take it for content.
+func (d *cellDisk) hasConflict(id uint64, content *ledgerpb.Content) bool {
+	return slices.ContainsFunc(d.objects[id], func(version *storedVersion) bool {
+		return ledger.CompareVersions(version.content, content) == 0 && !bytes.Equal(version.content.ResultTree, content.ResultTree)
+	})
 }
 
 func (d *cellDisk) listLabels() (labels []*ledgerpb.StoredVersion) {
@@ -149,7 +158,7 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 		isStored := slices.ContainsFunc(a.cell.disk.objects[id], func(version *storedVersion) bool {
 			return ledger.CompareVersions(version.content, operation.Content) == 0 && (!version.isCorrupt || !operation.Scrub)
 		})
-		if !isStored {
+		if !isStored || a.cell.disk.hasConflict(id, operation.Content) {
 			return core.Result{Status: core.StatusLost}
 		}
 		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool {
@@ -174,7 +183,7 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 	}
 	if ledger.HasData(content) {
 		version := a.cell.disk.findIntactVersion(operation.ID, content)
-		if version == nil {
+		if version == nil || a.cell.disk.hasConflict(operation.ID, content) {
 			return core.Result{Status: core.StatusLost}
 		}
 		started.jobState, started.resumePoint = version.state, version.state
@@ -271,6 +280,9 @@ func (a *agent) fetch(operation *core.Operation) core.Result {
 			continue
 		}
 		if version := peer.cell.disk.findIntactVersion(operation.ID, operation.Content); version != nil {
+			if peer.cell.disk.hasConflict(operation.ID, operation.Content) || a.cell.disk.hasConflict(operation.ID, version.content) {
+				continue
+			}
 			a.cell.storeVersion(operation.ID, *version)
 			a.fleet.counters["copies repaired"]++
 			return core.Result{}
@@ -319,6 +331,10 @@ func (a *agent) receivePush(source *agent, id uint64, version storedVersion, dur
 		defer a.core.EndPush(id)
 		if a.cell.disk.isFull || a.cell.dropsPushes || source.cell.corruptsPushes || source.findReachableAgent(a.cell.name) == nil {
 			a.core.SuspectDisk()
+			return
+		}
+		if a.cell.disk.hasConflict(id, version.content) {
+			a.fleet.counters["conflicting pushes refused"]++
 			return
 		}
 		a.cell.storeVersion(id, version)

@@ -79,3 +79,26 @@ func TestResultsOfACellThatFailsOutOfContactReachItsPartners(t *testing.T) {
 		f.degradeAndCrashVictim()
 	})
 }
+
+// The rollback erases the claim, so two instances run under the reset epoch, and their results have equal version numbers.
+func TestReplicasRefuseAnotherResultOfAReusedGrant(t *testing.T) {
+	runFleetScript(t, func(f scriptedFleet) {
+		f.victim.announceGap(10*time.Second, 200*time.Second)
+		requests := f.submitJobs(12, 40*time.Second, time.Hour)
+		f.runFor(25 * time.Second)
+		rollBack := f.victim.injectRollback(0)
+		f.victim.crash()
+		f.victim.start()
+		f.runFor(60 * time.Second)
+		rollBack()
+		f.waitForSuccess(10*time.Minute, requests)
+		for _, r := range requests {
+			object := f.shard.objects[f.shard.findTask(r.key.RequestId).Id]
+			for _, replica := range object.Replicas {
+				f.require(!replica.Verified || !f.fleet.findCell(replica.Cell).disk.hasConflict(object.Id, object.Content),
+					"the ledger counts the copy of object %d on %s, which has other data", object.Id, replica.Cell)
+			}
+		}
+		f.require(f.fleet.counters["conflicting pushes refused"] > 0, "no push has conflicted with a version of the first instance")
+	})
+}
