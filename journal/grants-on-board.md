@@ -39,3 +39,12 @@ The fault "failure in a gap" degrades, resets and rolls back cells during an ann
 - A dispatched job whose reservation had ended before its record arrived never started, while the planner believed it done (1 seed).
 
 An independent test found that no dispatched program with an input started in a gap: the start discarded what was staged, and asked the servers again.
+
+## A grant that is used twice
+
+Ground seed 5014543 committed an output that did not follow the previous one. A cell was reset in a gap and copied version 2/2. It was then rolled back, claimed epoch 2 again, and made another 2/2.
+The simulated holders kept both and restored the first. That was an error of the simulation: a real store refuses other content for a stored version, and a real agent compares
+the trees with the ledger's before it counts or restores a copy. The simulated cells now do both, and the checker is unchanged.
+
+The refusals have a cost, since the holder keeps the first version and must be replaced. With three usable cells, one of three scripted fleets had not finished after 70 minutes (`reused-grant-blocks-result`).
+A fix must let a holder delete a version that the ledger has never counted, which was too large a change for this release.

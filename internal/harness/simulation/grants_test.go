@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -80,17 +82,22 @@ func TestResultsOfACellThatFailsOutOfContactReachItsPartners(t *testing.T) {
 	})
 }
 
-// The rollback erases the claim, so two instances run under the reset epoch, and their results have equal version numbers.
+// reuseResetGrants runs the victim's jobs twice under their reset epoch, since a rollback erases their claims. Both results of a job have the same version.
+func (f scriptedFleet) reuseResetGrants() []*request {
+	f.victim.announceGap(10*time.Second, 200*time.Second)
+	requests := f.submitJobs(12, 40*time.Second, time.Hour)
+	f.runFor(25 * time.Second)
+	rollBack := f.victim.injectRollback(0)
+	f.victim.crash()
+	f.victim.start()
+	f.runFor(60 * time.Second)
+	rollBack()
+	return requests
+}
+
 func TestReplicasRefuseAnotherResultOfAReusedGrant(t *testing.T) {
 	runFleetScript(t, func(f scriptedFleet) {
-		f.victim.announceGap(10*time.Second, 200*time.Second)
-		requests := f.submitJobs(12, 40*time.Second, time.Hour)
-		f.runFor(25 * time.Second)
-		rollBack := f.victim.injectRollback(0)
-		f.victim.crash()
-		f.victim.start()
-		f.runFor(60 * time.Second)
-		rollBack()
+		requests := f.reuseResetGrants()
 		f.waitForSuccess(10*time.Minute, requests)
 		for _, r := range requests {
 			object := f.shard.objects[f.shard.findTask(r.key.RequestId).Id]
@@ -101,4 +108,25 @@ func TestReplicasRefuseAnotherResultOfAReusedGrant(t *testing.T) {
 		}
 		f.require(f.fleet.counters["conflicting pushes refused"] > 0, "no push has conflicted with a version of the first instance")
 	})
+}
+
+func TestResultOfAReusedGrantIsAcknowledgedWithoutASpareCell(t *testing.T) {
+	var violation error
+	runFleetScript(t, func(f scriptedFleet) {
+		if len(f.fleet.cells) != 4 {
+			return
+		}
+		undrain := f.fleet.cells[3].injectDrain(0)
+		f.runFor(time.Second)
+		requests := f.reuseResetGrants()
+		f.runFor(10 * time.Minute)
+		for _, r := range requests {
+			if task := f.shard.findTask(r.key.RequestId); task.Status != ledgerpb.Status_STATUS_SUCCEEDED {
+				violation = fmt.Errorf("seed %d has %v after 10 minutes, expected its success", f.seed, taskSummary{task})
+			}
+		}
+		undrain()
+		f.waitForSuccess(5*time.Minute, requests)
+	})
+	require.ExpectedFailure(t, "reused-grant-blocks-result", violation)
 }
