@@ -35,4 +35,43 @@ Six cells for 16 hours, seed 1:
 | It needs its predicted mean over its whole profile (chosen) | Not run | 0.741 |
 
 The last step overbooks a gap by the jobs' overestimates, and backfill starts each next job when one ends early. Jobs that are already running when the gap begins still count until their declared end.
-The next step is to lend a dispatched job's whole load after its predicted end, and then to start stages on board.
+
+## Filling the gaps
+
+A trace of one cell with contacts showed its reservations full until the end of each gap, and its draw falling to half: jobs that ran at the gap's start counted until their declared end.
+Two files at true scale with 30 jobs a cell, one evaluator run each: 6 cells for 16 hours (seed 41), and 12 cells for 12 hours (seed 42). In brackets is the share of their budget that the platforms with contacts drew.
+
+| Change, each on top of the last that was kept | 6 cells | 12 cells | Verdict |
+| --- | --- | --- | --- |
+| None | 0.762 (0.52) | 0.733 (0.52) | |
+| Before a gap, a running job needs only its expected mean over the rest of its profile | 0.791 (0.61) | | Kept |
+| The floor of that need is about a twentieth of the declared power, not a sixth | 0.809 (0.67) | 0.761 (0.63) | Kept |
+| Expecting only 60% or 30% of the predicted time | 0.807 (0.70), 0.779 (0.77) | | Overbooks, and fills little |
+| No batch task is held from a gap's load | 0.778 (0.86) | | 13% of the finished work is wasted: batch pipelines begin, and their later stages displace standard ones |
+| Only the first stages of batch pipelines are held | 0.827 (0.83) | 0.789 (0.82) | Kept |
+| A stage avoids a cell whose gap outlasts the time at which its consumers need it | 0.836 | 0.784 | No clear gain |
+| Expecting 120%, 160% or 200% of the predicted time | 0.834, 0.831, not run | 0.791, 0.781, 0.767 | At 140%: 0.837 and 0.788 |
+| Out of contact, a job that outlasts its profile takes power from borrowers | 0.843 | 0.786 | Kept: accepted tasks that finish rose from 0.985 to 0.990 on 6 cells |
+| A task that is predicted to overrun is not dispatched; 125% | 0.855 (0.82) | 0.794 (0.77) | Kept: accepted critical tasks that finish rose from 0.980 to 0.993 on 12 cells |
+
+**Wrong guess:** more overbooking would fill the end of a gap. Up to half of the load was spare in the plan already, and the rule that holds load back for standard tasks kept the batch backlog from it.
+
+The price is 28% to 33% more transactions on the first file, and 2% of the budget more that is drawn by work which does not count.
+
+## Why real processes got less
+
+One file of 6 cells with times divided by 200 gave 0.729 in the evaluator, and 0.616 on real processes. Without data it gave 0.697, and the platforms in contact drew the same 0.93 in both.
+Ten times the bytes and rates changed little (0.594). The time from a job's exit to its success had a median of 1.1 s, in steps of 0.5 s.
+
+That was the emulator. Periodic copies use 80% of the crosslinks, and an emulated link queued 500 ms at any scale, which is 100 s at the true one, for each round trip of a result or an input.
+With a queue of 10 ms the median was 0.17 s, and the goodput 0.674. A crosslink's queue now shrinks with the scenario's time. **This gain is the harness's, not the product's.**
+Other fixed times still do not shrink: heat is averaged over 1 s, a need is measured in 250 ms, and a first stage waits up to 1 s for its consumers. Their shares were not measured apart.
+With times divided by 50, real processes are 0.03 to 0.04 below the evaluator.
+
+## The bound
+
+The [bound with contacts](../docs/scenarios.md#the-bound-with-contacts) delays each task to its first contact, and limits a platform in a gap to the tasks that had arrived. On 100 small instances it is
+never below the exact fluid optimum, and totals 1.03 times that, where the plain bound totals 1.18. It lowers the mission's by only 0.2% to 0.5%: two thirds of the platforms are always
+in contact, and a scheduler that knew every true run time could fill each gap but the first. Reports keep the plain bound, so that earlier figures stay comparable.
+
+The final figures are in [real-tenants](real-tenants.md).
