@@ -1,6 +1,6 @@
 # The measurements of 0.3.0
 
-These are the runs behind [Performance](../docs/performance.md), by someone who wrote none of the code. The authors of three areas measured their own rows: [tenants and the mission](mission-losses.md),
+These are the runs behind [Performance](../docs/performance.md), by someone who wrote none of the code. The authors of three areas measured their own rows: [tenants and the mission](real-tenants.md),
 [links](link-measurements.md), [6,400 cells](scale-10x.md) and [64,000](scale-100x.md). Bug fixes landed after each of the commits below, and no timed run was repeated on the release's last commit.
 
 ## Method
