@@ -107,8 +107,10 @@ func (c *Cell) advanceClaim(j *job) bool {
 	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
 		c.discardClaim(j)
 		return true
-	case cl.HasResult && (j.exit.GetInterrupted() || c.lacksObjectForResult(j)):
-		c.discardClaim(j) // The source may still deliver the result that this cell could not store.
+	case cl.HasResult && cl.reportNumber == 0 && (j.exit.GetInterrupted() || c.lacksObjectForResult(j)):
+		// The source may still deliver the result that this cell could not store.
+		// A reported claim may have been adopted, and so remains until it is decided.
+		c.discardClaim(j)
 		return true
 	case cl.HasResult && j.phase == phaseExited && !j.commit.isCaptured:
 		return true

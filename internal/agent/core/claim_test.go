@@ -3,6 +3,8 @@ package core_test
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -173,5 +175,32 @@ func TestReleasedProgramKeepsItsLogs(t *testing.T) {
 
 	if !h.complete(core.OperationStop, core.Result{}).KeepsLogs {
 		t.Error("KeepsLogs = false for a released instance, expected true")
+	}
+}
+
+func TestPartnerThatLosesAClaimedResultDoesNotRunTheJobUnderThatEpoch(t *testing.T) {
+	h, object := newHarness(t), newObject(1, nil)
+	h.put(object)
+	h.disconnect()
+	task := newDispatchedTask(1, 0)
+	task.Spec.StateBytes, task.Cell, task.Dispatch.ResetEpoch, task.Dispatch.Partner = 20e6, "a", 2, self
+	exit := &pb.ExitReport{Instance: &pb.Instance{TaskId: 1, Epoch: 1}, Result: &pb.Checkpoint{Content: newContent(1, 1)}}
+	if err := h.cell.AcceptHandoff("a", &pb.HandoffOffer{Task: task, Exit: exit}); err != nil {
+		t.Fatal(err)
+	}
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+	h.connect(object)
+	takeReport(h, (*pb.Report).GetClaim)
+
+	h.complete(core.OperationReplicate, core.Result{Status: core.StatusLost, Message: "a chunk is corrupt"})
+	h.elapse(10)
+	adopted := proto.CloneOf(task)
+	adopted.Cell, adopted.Epoch, adopted.Phase, adopted.Reservation, adopted.Dispatch = self, 3, pb.Phase_PHASE_EXITED, nil, &pb.Dispatch{Epoch: 3}
+	h.put(adopted)
+
+	h.expectNoOperation(core.OperationStart)
+	if report := takeReport(h, (*pb.Report).GetExit); !report.Interrupted || report.Instance.Epoch != 3 {
+		t.Errorf("report = %v, expected an interruption of epoch 3", report)
 	}
 }
