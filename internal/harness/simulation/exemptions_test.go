@@ -117,3 +117,31 @@ func TestCheckerLetsOnlyALostProducerDiscardAnEndedStage(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckerLetsOnlyARestartOfItsOwnAgentDiscardAnEndedStage(t *testing.T) {
+	for name, test := range map[string]struct {
+		cellSuffix                 string
+		isStage, expectedViolation bool
+	}{
+		"stage on the restarted cell":      {"", true, false},
+		"stage on another cell":            {"-other", true, true},
+		"other task on the restarted cell": {"", false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newRunningTask(2, "stage")
+			old.Phase = ledgerpb.Phase_PHASE_EXITED
+			if test.isStage {
+				old.Spec.Pipeline = &ledgerpb.Pipeline{BlockerIds: []uint64{1}}
+				old.Dispatch = &ledgerpb.Dispatch{Producers: []*ledgerpb.Producer{{TaskId: 1, Epoch: 1}}}
+			}
+			checker, tasks := newCheckerWithTasks(newRunningTask(1, "producer"), old)
+			tasks[1].Status, tasks[1].Epoch = ledgerpb.Status_STATUS_PENDING, 2
+			restarted := &ledgerpb.Cell{Name: old.Cell + test.cellSuffix, Agent: &ledgerpb.Agent{BootId: 2}}
+			checker.recordTransaction(&ledgerpb.Transaction{Tasks: tasks, Cells: []*ledgerpb.Cell{restarted}})
+
+			checker.checkResult(old, tasks[1])
+
+			expectViolation(t, checker, test.expectedViolation)
+		})
+	}
+}

@@ -26,6 +26,8 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	l.cluster.counters["revisions after a job's end"]++
 	reason := task.Decision.Reason
 	isRestart := reason == umbrav1.ReasonCode_REASON_CODE_CELL_LOST || reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED
+	// The recall of a stage replaces the reason of its agent's restart.
+	isRestart = isRestart || ledger.IsBlocked(old) && old.Cell == l.restartedCell
 	if task.Move != nil || (task.Epoch != old.Epoch || task.Status == ledgerpb.Status_STATUS_REJECTED) && !isRestart {
 		l.cluster.Failf("%v discards a job that had ended", taskSummary{task})
 	}
