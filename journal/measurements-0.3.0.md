@@ -143,3 +143,8 @@ The host's load average was 100 to 200, so these times are not comparable with t
 
 These were not repeated, and remain in [the page of 0.2.0](measurements-0.2.0.md): its runs on several machines or shards, `overload` and lost work on real processes, `day`, the joint bound, shared inputs,
 the comparison with etcd, JSON requests, floods, background work, arrays, and a move of 4 GB in process mode.
+
+## Where a streamed decision got slower
+
+One profile of each release, at 25,000 requests a second on a busy host, has the leader's loop at 2.27 s of 5, against 1.97 s in 0.2.0. No function stands out:
+submissions take 0.92 s against 0.80, exits 0.50 against 0.35, and the ledger's `Apply`, which both call, 0.46 against 0.36. That explains about half of the fall at saturation, and nothing was changed.
