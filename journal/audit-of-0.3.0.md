@@ -33,7 +33,7 @@ in most runs a power quota. Each program prints its step, so its logs show what 
 | A suspended job got its power and its move together, at contact. The heat of the transfers delayed the power, and the agent took that for a cut, and began the move without the stop signal | Fixed: the move waits for a grant that is only delayed |
 | A task that waited for a save was dispatched, and so took its quota at once | Fixed in 829283fd: no task is dispatched on the quota of a lease that is saving |
 
-One trace shows each cause. Two more losses match the first, and one the second. Two were not diagnosed: in both, an overrunning job lost its quota and was evicted without a save, within seconds of a gap.
+One trace shows each cause. Two more losses match the first, and one had a third cause, fixed in 2122168a: a window took its quota at its commit, just before its start. With all three fixes, two runs lost nothing in 32 resumes, which is too few to show much. Two losses were not diagnosed: in both, an overrunning job lost its quota and was evicted without a save, within seconds of a gap.
 
 ## The audit's new rules
 
@@ -65,6 +65,9 @@ durability, outputs, budgets, schedules and webhooks.
 | --- | --- | --- |
 | `time_limits` | Two programs were ended 0.6 and 0.7 s before their deadlines. One was within its declared duration, on a reservation that was 0.6 s shorter. The other's extension had not reached its cell | Open as `deadline-ends-job-early` |
 | `completion` | A canary with a deadline in its gap was rejected | The audit's error: it was submitted 3 s after the gap had begun. The rule now requires a submission 1.5 s before it |
+
+A second run, on the product code of 031cb37b with seed 5, played `roll_back_agents`, `full_cut`, `evacuate_to_hot_cells`, `kill_during_drain`, `oscillation`, `cut_between_leaderships`, `maintenance`,
+`pause_agents_until_fenced` and `gap_with_cut`. It recorded 9,205 tasks, 224 moves, 187 resumed programs and 175 scheduled runs, and none of the 64 checks found anything. Neither run played the audit's other faults, or `--restore`.
 
 ## What the audit does not check
 
