@@ -95,3 +95,13 @@ The audit's author read the changes that the reviewer, the planner's author and 
 | The demo's evacuations are checked only with `-idle-host` | Approved, since CI runs the unchanged assertions with that flag. The promises are checked in every run. |
 
 The simulation's rule for save time is off during a fault. Real processes found [two lost saves](audit-of-0.3.0.md#saves-under-contention) near gaps.
+
+## A third review
+
+The maintainer of CI read three later changes, of other authors.
+
+| Change | Verdict |
+| --- | --- |
+| In the audit, a lease may use the quota of a window until that begins | Approved. The manual gives a lease the quota that no reservation uses, and a planted violation has a window that has begun. |
+| A canary that was submitted too near a planned gap may miss its deadline | Approved. Its cell cannot have received it. A planted violation is submitted 0.2 s earlier. |
+| A restart of its own agent may discard an ended stage | Approved. Other tasks had that exemption by their reason, which a stage's recall replaces. Planted violations cover another cell and another task. |
