@@ -30,6 +30,7 @@ const (
 	failingCell = "p3-c0"
 	// isolatedCell fails while its platform is out of contact.
 	isolatedCell      = "p2-c0"
+	statefulTenant    = "korin-survey"
 	statefulJobCount  = 8
 	requestsPerSecond = 14
 )
@@ -69,10 +70,10 @@ func buildScenario(random *rand.Rand) scenario.Scenario {
 	}
 	for index := range statefulJobCount {
 		events = append(events, &scenario.Submit{
-			TaskKey: scenario.TaskKey{Tenant: "korin-survey", RequestID: fmt.Sprint("mosaic-", index)}, Priority: scenario.PriorityCritical,
+			TaskKey: scenario.TaskKey{Tenant: statefulTenant, RequestID: fmt.Sprint("mosaic-", index)}, Priority: scenario.PriorityCritical,
 			PowerWatts: 120, DurationSeconds: 38, DeadlineSeconds: endTime - 1, StateBytes: 2e6, CheckpointIntervalSeconds: 8, Cells: []string{failingCell},
 		}, &scenario.Submit{
-			TaskKey: scenario.TaskKey{Tenant: "korin-survey", RequestID: fmt.Sprint("strip-", index)}, Priority: scenario.PriorityCritical,
+			TaskKey: scenario.TaskKey{Tenant: statefulTenant, RequestID: fmt.Sprint("strip-", index)}, Priority: scenario.PriorityCritical,
 			PowerWatts: 60, DurationSeconds: float64(10 + 2*index), DeadlineSeconds: endTime - 1, StateBytes: 2e6, CheckpointIntervalSeconds: 8, Cells: []string{isolatedCell},
 		})
 	}
