@@ -79,6 +79,8 @@ type Submit struct {
 	Inputs    []Input  `json:"inputs,omitempty"`
 	// OutputBytes is the size of the job's result, and at most StateBytes. The scheduler is not told it.
 	OutputBytes int64 `json:"output_bytes,omitempty"`
+	// GPUCount is the number of whole devices that the job needs.
+	GPUCount int `json:"gpu_count,omitempty"`
 }
 
 // GetActualDurationSeconds returns ActualDurationSeconds, or DurationSeconds if it is omitted.
@@ -121,6 +123,7 @@ func (s *Submit) validate(fleet *Fleet) error {
 		checkRange("actual_duration_seconds", s.ActualDurationSeconds, 0, maxSeconds),
 		checkRange("actual_power_watts", s.ActualPowerWatts, 0, max(0, s.PowerWatts)),
 		s.validateData(),
+		s.validateGPUs(fleet),
 	}
 	for _, name := range s.Platforms {
 		if _, err := fleet.ParsePlatformName(name); err != nil {

@@ -41,7 +41,8 @@ type Fleet struct {
 	GroundLink *LinkConditions `json:"ground_link,omitempty"`
 	Crosslink  *LinkConditions `json:"crosslink,omitempty"`
 	// GroundCells is the number of cells on the ground, which CountCells omits.
-	GroundCells int `json:"ground_cells,omitempty"`
+	GroundCells int   `json:"ground_cells,omitempty"`
+	GPUs        *GPUs `json:"gpus,omitempty"`
 }
 
 // Orbits turns on the orbit and thermal models.
@@ -140,6 +141,7 @@ func (f *Fleet) Validate() error {
 		checkRange("cell_reset_mtbf_seconds", f.CellResetMTBFSeconds, 0, maxMTBFSeconds),
 		checkRange("platform_loss_mtbf_seconds", f.PlatformLossMTBFSeconds, 0, maxMTBFSeconds),
 		checkRange("ground_cells", float64(f.GroundCells), 0, maxGroundCellCount),
+		f.GPUs.validate(),
 		f.GroundLink.validate("ground_link."),
 		f.Crosslink.validate("crosslink."),
 	)

@@ -19,6 +19,9 @@ const (
 	// The fleet has a surprise cut for each missionCutPlatformSeconds of its platforms, and a failure for each missionFailureCellSeconds of its cells.
 	missionCutPlatformSeconds = 86400
 	missionFailureCellSeconds = 10 * 86400
+	// One cell in missionGPUCellInterval has a device for each missionJobsPerGPU of its jobs.
+	missionGPUCellInterval = 4
+	missionJobsPerGPU      = 4
 )
 
 // MissionOptions configures GenerateMission. Its times and its fleet's rates are those of the true scale.
@@ -45,10 +48,11 @@ const (
 	difficultyData      = "data"
 	difficultyLinks     = "links"
 	difficultyFailures  = "failures"
+	difficultyGPUs      = "gpus"
 )
 
 // MissionDifficulties lists the values of MissionOptions.Without.
-var MissionDifficulties = []string{difficultyDurations, difficultyPower, difficultyPipelines, difficultyData, difficultyLinks, difficultyFailures}
+var MissionDifficulties = []string{difficultyDurations, difficultyPower, difficultyPipelines, difficultyData, difficultyLinks, difficultyFailures, difficultyGPUs}
 
 // NewMissionOptions returns a day of the customer's fleet.
 func NewMissionOptions() MissionOptions {
@@ -81,6 +85,9 @@ func GenerateMission(options MissionOptions) (Scenario, error) {
 	fleet.BackplaneBitsPerSecond = options.scaleRate(fleet.BackplaneBitsPerSecond)
 	if options.TimeScale > 1 {
 		fleet.CellResetMTBFSeconds = options.scaleTime(failureResetMTBFSeconds)
+	}
+	if options.hasDifficulty(difficultyGPUs) {
+		fleet.GPUs = options.describeGPUs()
 	}
 	if fleet.Orbits != nil {
 		orbits := *fleet.Orbits
@@ -118,6 +125,12 @@ func GenerateMission(options MissionOptions) (Scenario, error) {
 }
 
 func (o *MissionOptions) hasDifficulty(name string) bool { return !slices.Contains(o.Without, name) }
+
+// describeGPUs returns devices that each draw as much as the mean job without one.
+func (o *MissionOptions) describeGPUs() *GPUs {
+	watts := (o.Fleet.CellPowerWatts - o.Fleet.SafetyPowerWatts) / float64(max(o.JobsPerCell, 10))
+	return &GPUs{CellInterval: missionGPUCellInterval, Count: (o.JobsPerCell + missionJobsPerGPU - 1) / missionJobsPerGPU, PowerWatts: max(0.001, roundToMillis(watts))}
+}
 
 func (o *MissionOptions) scaleTime(seconds float64) float64 {
 	return max(0.001, roundToMillis(seconds/o.TimeScale))

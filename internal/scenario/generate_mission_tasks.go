@@ -18,6 +18,10 @@ const (
 	missionTenantSigma, missionProgramSigma, missionRunSigma = 0.6, 0.53, 0.3
 	// A program draws between these shares of its declared power.
 	minDrawShare, maxDrawShare = 0.35, 0.75
+	// One run draws between these multiples of its program's typical draw.
+	minRunDrawFactor, maxRunDrawFactor = 0.9, 1.1
+	// missionGPUShare of the programs need a device. It doubles their draw, so they have about a tenth of the work.
+	missionGPUShare = 0.05
 )
 
 // missionStage is a program that a tenant runs again and again, with the same declaration.
@@ -27,6 +31,7 @@ type missionStage struct {
 	typicalWatts, declaredWatts     float64
 	stateBytes, sourceBytes         float64
 	isElastic                       bool
+	gpuCount                        int
 }
 
 // missionTemplate is a recurring pipeline, or a recurring job if it has one stage.
@@ -93,6 +98,7 @@ func (w *missionWorkload) drawTemplate(tenantIndex, templateIndex int, isPipelin
 		templateIndex += missionTemplateCount
 	}
 	random := newRandom(w.Seed, firstStream+uint64(1+templateIndex))
+	gpuRandom := newRandom(w.Seed, firstStream+uint64(streamsPerTenant+templateIndex))
 	if isPipeline {
 		edges = drawPipelineEdges(random)
 	}
@@ -103,6 +109,10 @@ func (w *missionWorkload) drawTemplate(tenantIndex, templateIndex int, isPipelin
 			dependencies: dependencies, typicalSeconds: min(max(missionMedianSeconds*math.Exp(0.9*random.NormFloat64()), 120), 4*3600),
 			typicalWatts: cellWatts * min(0.2, math.Exp(0.5*random.NormFloat64()-0.125)/float64(w.JobsPerCell)),
 			stateBytes:   drawUniform(random, failureMinStateBytes, failureMaxStateBytes), sourceBytes: drawUniform(random, 1e8, 1e9), isElastic: random.Float64() < 0.5,
+		}
+		if gpuRandom.Float64() < missionGPUShare && w.hasDifficulty(difficultyGPUs) {
+			// Its least draw must exceed that of its device, which nothing throttles.
+			stage.gpuCount, stage.isElastic, stage.typicalWatts = 1, false, stage.typicalWatts+w.describeGPUs().PowerWatts/minRunDrawFactor
 		}
 		stage.declaredSeconds = 60 * math.Ceil(stage.typicalSeconds*missionOverestimate*math.Exp(tenantBias+missionProgramSigma*random.NormFloat64())/60)
 		stage.declaredWatts = math.Ceil(stage.typicalWatts / drawUniform(random, minDrawShare, maxDrawShare))
@@ -120,10 +130,11 @@ func (w *missionWorkload) drawTemplate(tenantIndex, templateIndex int, isPipelin
 func (w *missionWorkload) drawRun(template missionTemplate, key TaskKey, scene *Ingest) (tasks []*Submit, wattSeconds float64) {
 	for index, stage := range template.stages {
 		seconds := stage.typicalSeconds * math.Exp(missionRunSigma*w.random.NormFloat64())
-		watts := roundToMillis(stage.typicalWatts * drawUniform(w.random, 0.9, 1.1))
+		watts := roundToMillis(stage.typicalWatts * drawUniform(w.random, minRunDrawFactor, maxRunDrawFactor))
 		wattSeconds += watts * seconds
 		task := &Submit{
 			TaskKey: TaskKey{key.Tenant, fmt.Sprint(key.RequestID, "-", index)}, Priority: template.priority, PowerWatts: watts, DurationSeconds: w.scaleTime(seconds),
+			GPUCount: stage.gpuCount,
 		}
 		if w.hasDifficulty(difficultyDurations) {
 			task.DurationSeconds, task.ActualDurationSeconds = w.scaleTime(stage.declaredSeconds), task.DurationSeconds

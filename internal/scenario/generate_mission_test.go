@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -25,9 +26,10 @@ func TestMissionHasTheStatedMix(t *testing.T) {
 		t.Fatal(err)
 	}
 	var overestimates []float64
-	var pipelineWork, declaredWork, sceneBytes float64
+	var pipelineWork, gpuWork, declaredWork, sceneBytes float64
 	for _, task := range listEvents[*Submit](scenario) {
 		overestimates = append(overestimates, task.DurationSeconds/task.ActualDurationSeconds)
+		gpuWork += float64(task.GPUCount) * task.GetWattSeconds()
 		if declaredWork += task.PowerWatts * task.ActualDurationSeconds; task.Group != "" {
 			pipelineWork += task.GetWattSeconds()
 		}
@@ -41,6 +43,7 @@ func TestMissionHasTheStatedMix(t *testing.T) {
 	for name, figure := range map[string][3]float64{
 		"load":                {bound.Offered / bound.Budget, 1.15, 1.25},
 		"work in pipelines":   {pipelineWork / bound.Offered, 0.62, 0.72},
+		"work on GPUs":        {gpuWork / bound.Offered, 0.06, 0.14},
 		"median overestimate": {overestimates[len(overestimates)/2], 2.5, 3.6},
 		"share too short":     {float64(tooShortCount) / float64(len(overestimates)), 0.06, 0.14},
 		"share of the power":  {bound.Offered / declaredWork, 0.48, 0.58},
@@ -72,6 +75,24 @@ func TestMissionKeepsItsWorkWithoutADifficultyAndAtAnyScale(t *testing.T) {
 	for name, work := range actual {
 		if math.Abs(work/expected-1) > 0.05 {
 			t.Errorf("work with %s = %g, expected %g", name, work, expected)
+		}
+	}
+}
+
+func TestSubmitWithUnusableGPUCountIsRefused(t *testing.T) {
+	fleet := NewFleet(1, 4)
+	fleet.GPUs = &GPUs{CellInterval: 4, Count: 2, PowerWatts: 30}
+	for _, test := range []struct {
+		fleet    Fleet
+		submit   Submit
+		expected string
+	}{
+		{NewFleet(1, 4), Submit{PowerWatts: 100, GPUCount: 1}, "the fleet has no gpus"},
+		{fleet, Submit{PowerWatts: 100, GPUCount: 3}, "gpu_count is 3"},
+		{fleet, Submit{PowerWatts: 100, ActualPowerWatts: 60, GPUCount: 2}, "draws 60 W"},
+	} {
+		if err := test.submit.validateGPUs(&test.fleet); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("validateGPUs(%+v) = %v, expected an error with %q", test.submit, err, test.expected)
 		}
 	}
 }

@@ -227,6 +227,10 @@ func (l *layout) addProcesses(config *client.Config, options Options) error {
 		} else {
 			flags = append(flags, options.AgentFlags...)
 		}
+		if cellIndex, err := l.Shape.Fleet.ParseCellName(cells[0]); err == nil && l.Shape.Fleet.HasGPUs(cellIndex) {
+			gpus := l.Shape.Fleet.GPUs
+			flags = append(flags, fmt.Sprint("--stand-in-gpus=", gpus.Count), fmt.Sprintf("--device-power=%.3fW", gpus.PowerWatts))
+		}
 		addProcess(client.Process{Name: cells[0], Role: RoleAgent, Cells: cells}, flags...)
 	}
 	config.SimulatorEndpoint = "https://" + simulatorAddress

@@ -60,7 +60,9 @@ func (s Shape) groupCells() [][]string {
 	var groups [][]string
 	for cellIndex := range s.Fleet.CountCells() {
 		beginsGroundLink := s.Fleet.GroundLink != nil && cellIndex%s.Fleet.CellsPerPlatform == 0
-		if cellIndex == 0 || beginsGroundLink || isBoundary[cellIndex] || len(groups[len(groups)-1]) == s.CellsPerProcess {
+		// The cells of one process have equal devices.
+		changesDevices := cellIndex > 0 && s.Fleet.HasGPUs(cellIndex) != s.Fleet.HasGPUs(cellIndex-1)
+		if cellIndex == 0 || beginsGroundLink || changesDevices || isBoundary[cellIndex] || len(groups[len(groups)-1]) == s.CellsPerProcess {
 			groups = append(groups, nil)
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], s.Fleet.FormatCellName(cellIndex))

@@ -49,6 +49,9 @@ func convertSpec(submit *scenario.Submit) *ledgerpb.Spec {
 			Duration: toMilliseconds(submit.ActualDurationSeconds), Power: scenario.ToMilliwatts(submit.ActualPowerWatts), OutputBytes: submit.OutputBytes,
 		}
 	}
+	if submit.GPUCount > 0 {
+		spec.Resources = &ledgerpb.DeviceRequest{Kind: scenario.GPUKind, Thousandths: int64(submit.GPUCount) * ledger.WholeDevice}
+	}
 	if submit.Group != "" {
 		spec.Pipeline = &ledgerpb.Pipeline{Group: submit.Group, DependsOn: submit.DependsOn}
 	}
@@ -56,6 +59,14 @@ func convertSpec(submit *scenario.Submit) *ledgerpb.Spec {
 		spec.Inputs = append(spec.Inputs, &ledgerpb.Input{Artifact: input.Artifact, Task: input.Task, Path: input.Artifact + input.Task})
 	}
 	return spec
+}
+
+// convertDevices returns the devices of the cell with the given index, or nil.
+func convertDevices(fleet *scenario.Fleet, cellIndex int) *ledgerpb.Devices {
+	if !fleet.HasGPUs(cellIndex) {
+		return nil
+	}
+	return &ledgerpb.Devices{Kind: scenario.GPUKind, Count: int64(fleet.GPUs.Count), Power: scenario.ToMilliwatts(fleet.GPUs.PowerWatts)}
 }
 
 // getTrueUse returns the milliwatts and the milliseconds that a job really needs.

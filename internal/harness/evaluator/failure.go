@@ -26,7 +26,7 @@ func (c *cell) openSession() {
 	r, platform := c.run, scenario.FormatPlatformName(c.platformIndex)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
 		Cell: c.name, Platform: platform, Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
-		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes},
+		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes, Devices: convertDevices(&r.fleet, c.index)},
 	}}})
 	update := schedule.MakeFullUpdate(r.state.Cell(c.name), r.state.Sequence())
 	update.Flags = r.flags.MakeFlags(platform)

@@ -171,6 +171,9 @@ func buildSpec(event *scenario.Submit) *umbrav1.TaskSpec {
 			DirtyFraction: new(event.GetDirtyFraction()), ActualPowerWatts: event.ActualPowerWatts, OutputBytes: event.OutputBytes,
 		}},
 	}
+	if event.GPUCount > 0 {
+		spec.Resources = map[string]float64{scenario.GPUKind: float64(event.GPUCount)}
+	}
 	if event.ActualDurationSeconds > 0 {
 		spec.GetSynthetic().ActualDuration = convertSeconds(event.ActualDurationSeconds)
 	}
