@@ -16,7 +16,10 @@ The keys only propose candidates, which the filter then checks, so a page token 
 | Index the tasks of an earlier release at the first start | Not built. It would delay that start by a read of the whole history. Lists scan as before until those tasks have expired. |
 
 `BenchmarkFilteredPage` has 6 million tasks. The slowest of nine filters took 20 ms for its first 100 matches, in the store alone, on a busy host.
-A cell is not indexed, and neither is the difference between pending and started tasks.
+The difference between pending and started tasks is not indexed.
+
+A cell has no key either, since each start and move would rewrite it. Listing the running tasks of one cell among 400,000 then took 1.2 to 4.7 s, and the page's cell panel makes that call.
+The ledger already has each cell's unfinished tasks in memory, so the shard now hands them to the store as the candidates. That costs no write. A cell's finished tasks still need a scan.
 
 ## Totals
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -11,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
 const (
@@ -78,6 +80,12 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		listCells(state, kind.Cells, query.IncludeJobs, page, result)
 		c.countDisconnectedCopies(result.Cells)
 		addPresentGaps(state, result)
+	case *shardpb.Query_Tasks:
+		// The store has no index of cells, so it gets the candidates.
+		if cell := state.Cell(kind.Tasks.GetCell()); cell != nil && isListOfCell(kind.Tasks) {
+			result.Tasks = slices.Collect(cell.Tasks())
+		}
+		return false
 	case *shardpb.Query_Object:
 		addObject(state, state.Object(kind.Object), result)
 	case *shardpb.Query_Arrivals:
@@ -132,7 +140,11 @@ func queryStore(records *store.Store, query *shardpb.Query, page store.Page, res
 		}
 		return err
 	case *shardpb.Query_Tasks:
-		result.Tasks, result.NextPageToken, err = records.ListTasks(kind.Tasks, page)
+		if isListOfCell(kind.Tasks) {
+			result.Tasks, result.NextPageToken, err = records.ListTasksAmong(result.Tasks, kind.Tasks, page)
+		} else {
+			result.Tasks, result.NextPageToken, err = records.ListTasks(kind.Tasks, page)
+		}
 	case *shardpb.Query_Requests:
 		result.Tasks, err = records.FindRequests(kind.Requests.GetKeys())
 	case *shardpb.Query_SlotRequests:
@@ -149,6 +161,11 @@ func queryStore(records *store.Store, query *shardpb.Query, page store.Page, res
 		result.Audit, result.NextPageToken, err = records.ListAudit(kind.Audit, page)
 	}
 	return err
+}
+
+// isListOfCell reports whether filter selects only tasks that ledger.Cell.Tasks yields for one cell.
+func isListOfCell(filter *storepb.TaskFilter) bool {
+	return filter.GetCell() != "" && store.IsOnlyUnfinished(filter)
 }
 
 func addStoredTask(records *store.Store, key *ledgerpb.TaskKey, result *shardpb.QueryResult) (*ledgerpb.Task, error) {

@@ -40,8 +40,8 @@ type indexCursor interface {
 }
 
 // scanIndex returns one page of the tasks that are unflushed or in tables, and have a term of each of clauses.
-// Without clauses, it reads the request index of filter.Tenant. A token is a key of that index, or without a tenant an id.
-func (s *Store) scanIndex(tables []byte, clauses [][]term, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
+// Without clauses, it reads candidates, or if that is nil the request index of filter.Tenant. A token is a key of that index, or without a tenant an id.
+func (s *Store) scanIndex(tables []byte, clauses [][]term, candidates *candidateCursor, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	var prefix []byte
 	firstToken := make([]byte, numberBytes)
 	if filter.Tenant != "" {
@@ -61,15 +61,21 @@ func (s *Store) scanIndex(tables []byte, clauses [][]term, filter *storepb.TaskF
 	}
 	unflushed := s.unflushed.getView()
 	terms, bounds := newTermCursor(clauses, filter.Tenant, prefix, &unflushed)
-	if len(clauses) == 0 {
+	if len(clauses) == 0 && candidates == nil {
 		bounds = []*pebble.IterOptions{{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}}
 	}
 	err = s.readSnapshot(append(listTableBounds(tables, unflushed.floor), bounds...), func(iterators []*pebble.Iterator) (err error) {
-		scan, index := &indexScan{s, filter, prefilter, unflushed, tables, iterators[:len(tables)]}, indexCursor(iterators[len(tables)])
-		if len(clauses) > 0 {
+		var index indexCursor
+		switch {
+		case len(clauses) > 0:
 			terms.setIterators(iterators[len(tables):])
 			index = terms
+		case candidates != nil:
+			index = candidates
+		default:
+			index = iterators[len(tables)]
 		}
+		scan := &indexScan{s, filter, prefilter, unflushed, tables, iterators[:len(tables)]}
 		tasks, nextToken, err = scan.readPage(index, page)
 		return err
 	})

@@ -65,7 +65,7 @@ func isFinishedStatus(status ledgerpb.Status) bool {
 // submission. The latter reads no history if filter names only unfinished statuses.
 func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
 	tables := taskTables
-	if len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, isFinishedStatus) {
+	if IsOnlyUnfinished(filter) {
 		tables = liveTables
 	}
 	if filter.Tenant != "" && len(filter.RequestIds) > 0 {
@@ -80,7 +80,21 @@ func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Ta
 	if filter.Tenant == "" && len(clauses) == 0 {
 		return s.scanTasks(tables, filter, page)
 	}
-	return s.scanIndex(tables, clauses, filter, page)
+	return s.scanIndex(tables, clauses, nil, filter, page)
+}
+
+// ListTasksAmong is ListTasks, with the same order and tokens, for a filter that selects only unfinished tasks among candidates.
+// It needs only the id, tenant and request ID of each candidate.
+func (s *Store) ListTasksAmong(candidates []*ledgerpb.Task, filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
+	if filter.Tenant != "" && len(filter.RequestIds) > 0 {
+		return s.listNamedTasks(filter, page)
+	}
+	return s.scanIndex(liveTables, nil, newCandidateCursor(candidates, filter), filter, page)
+}
+
+// IsOnlyUnfinished reports whether filter selects no finished task.
+func IsOnlyUnfinished(filter *storepb.TaskFilter) bool {
+	return len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, isFinishedStatus)
 }
 
 // listNamedTasks looks up each request ID of filter. The token is the first one to look up.

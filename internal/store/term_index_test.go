@@ -118,6 +118,34 @@ func TestIndexedListsEqualAScan(t *testing.T) {
 	f.checkRandomLists(random, tasks)
 }
 
+func TestListAmongCandidatesHasThePagesOfAScan(t *testing.T) {
+	f, random := openFixture(t, Config{}), rand.New(rand.NewPCG(3, 1))
+	tasks := f.commitRandomTasks(random, nil, 800)
+	for _, filter := range []*storepb.TaskFilter{{}, {Tenant: "a"}, {Tenant: "a", RequestIdPrefix: "1"}, {Tenant: "ab", HasMove: true}, {Group: "g"}} {
+		filter.Statuses = []ledgerpb.Status{started}
+		expectedIDs, _ := f.listIDs(filter, 5)
+		var ids []uint64
+		// The two methods take each other's tokens.
+		for page, pageCount := (Page{Size: 5}), 0; pageCount == 0 || page.Token != nil; pageCount++ {
+			listed, token, err := f.ListTasksAmong(tasks, filter, page)
+			if pageCount%3 == 1 {
+				listed, token, err = f.ListTasks(filter, page)
+			}
+			require.NoError(t, err)
+			for _, task := range listed {
+				ids = append(ids, task.Id)
+			}
+			page.Token = token
+		}
+		if len(ids) <= 5 || !slices.Equal(ids, expectedIDs) {
+			t.Errorf("filter %v lists %v, expected %v, which must exceed one page", filter, ids, expectedIDs)
+		}
+	}
+	if listed, _, err := f.ListTasksAmong(nil, &storepb.TaskFilter{Statuses: []ledgerpb.Status{started}}, Page{Size: 5}); len(listed) > 0 || err != nil {
+		t.Errorf("without candidates, the list has %d tasks and the error %v", len(listed), err)
+	}
+}
+
 func TestTermsExpireWithTheirTasks(t *testing.T) {
 	const retention = 1_000_000
 	f, random := openFixture(t, Config{}), rand.New(rand.NewPCG(2, 1))
