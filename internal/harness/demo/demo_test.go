@@ -16,9 +16,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-var isHostIdle = flag.Bool("idle-host", false, "require that every job with state leaves a failing cell in the seconds that the script allows, which measures the host too")
+var isHostIdle = flag.Bool("idle-host", false, "require that every started job leaves a failing cell in the seconds that the script allows, which measures the host too")
 
-func TestDemoKeepsEveryPromiseAndSavesEveryJobWithState(t *testing.T) {
+func TestDemoKeepsEveryPromiseAndSavesEveryStartedJob(t *testing.T) {
 	var output strings.Builder
 	directory := t.TempDir()
 	result, err := Run(t.Context(), Options{Directory: directory, Output: &output, IsTerminal: true, Binary: clustertest.BuildBinary(t)})
@@ -33,11 +33,11 @@ func TestDemoKeepsEveryPromiseAndSavesEveryJobWithState(t *testing.T) {
 		return
 	}
 	for index, cell := range []string{isolatedCell, failingCell} {
-		if evacuation := result.Evacuations[index]; evacuation.Cell != cell || evacuation.SavedJobs < statefulJobCount {
-			t.Errorf("evacuation = %+v, expected at least %d saved jobs of %s", evacuation, statefulJobCount, cell)
+		if evacuation := result.Evacuations[index]; evacuation.Cell != cell || evacuation.SavedJobs < statefulJobCount || evacuation.SavedJobs+evacuation.UnstartedJobs != evacuation.Jobs {
+			t.Errorf("evacuation = %+v, expected every started job of %s saved, and at least %d", evacuation, cell, statefulJobCount)
 		}
 	}
-	// The other jobs have no state, and one may be assigned to a cell too late to start there. A move counts only with its final checkpoint.
+	// A move counts only with its final checkpoint.
 	movedCount := 0
 	for line := range bytes.Lines(require.Value(os.ReadFile(filepath.Join(directory, report.TasksFileName)))) {
 		var task report.TaskLine

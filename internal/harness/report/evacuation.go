@@ -31,6 +31,8 @@ type Evacuation struct {
 	FencedJobs    int `json:"fenced_jobs"`
 	CancelledJobs int `json:"cancelled_jobs"`
 	RemainingJobs int `json:"remaining_jobs"`
+	// UnstartedJobs are those of FencedJobs and RemainingJobs that never started on the cell, and so had no work to lose.
+	UnstartedJobs int `json:"unstarted_jobs"`
 
 	history.Interval `json:"-"`
 }
@@ -68,6 +70,7 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 	})
 	if index < 0 || revisions[index].Time > b.run.End.Time {
 		evacuation.RemainingJobs++
+		evacuation.countIfUnstarted(task)
 		evacuation.End = max(evacuation.End, b.run.End.Time)
 		return
 	}
@@ -80,6 +83,7 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 		evacuation.SavedJobs++
 	default:
 		evacuation.FencedJobs++
+		evacuation.countIfUnstarted(task)
 	}
 	var pause *history.JobEvent
 	for _, event := range task.Events {
@@ -88,6 +92,12 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 		} else if pause != nil && (event.Kind == history.JobStarted || event.Kind == history.JobResumed && event.IsForMove) {
 			evacuation.MaxPauseSeconds, pause = max(evacuation.MaxPauseSeconds, round((event.Time-pause.Time).Seconds())), nil
 		}
+	}
+}
+
+func (e *Evacuation) countIfUnstarted(task *history.Task) {
+	if !slices.ContainsFunc(task.Events, func(event *history.JobEvent) bool { return event.Kind == history.JobStarted && event.Cell == e.Cell }) {
+		e.UnstartedJobs++
 	}
 }
 

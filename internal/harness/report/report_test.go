@@ -101,7 +101,7 @@ func TestGoodputAndEvacuation(t *testing.T) {
 	expectEqual(t, "goodput", *result.Goodput, 0.25)
 	result.Evacuations[0].Interval = history.Interval{}
 	expectEqual(t, "evacuation", *result.Evacuations[0], Evacuation{
-		Cell: "p0-c0", At: 5, Seconds: 4, WireSeconds: 6, BytesSent: 11, BytesSentBefore: 7, MaxPauseSeconds: 0.75, Jobs: 3, SavedJobs: 2, FencedJobs: 1})
+		Cell: "p0-c0", At: 5, Seconds: 4, WireSeconds: 6, BytesSent: 11, BytesSentBefore: 7, MaxPauseSeconds: 0.75, Jobs: 3, SavedJobs: 2, FencedJobs: 1, UnstartedJobs: 1})
 	tasks, _ := os.ReadFile(filepath.Join(directory, TasksFileName))
 	expectEqual(t, "last line of tasks.jsonl", strings.Split(string(tasks), "\n")[2],
 		`{"tenant":"","request_id":"after-end","first_outcome":"OUTCOME_ACCEPTED","final_state":"TASK_STATE_PENDING","finished_at":null,"decision_count":1,"move_count":0}`)
@@ -142,13 +142,14 @@ func TestRejectedJobIsNotSaved(t *testing.T) {
 	for _, requestID := range []string{"succeeded", "resumed", "rejected", "rejected-later", "cancelled"} {
 		records = append(records, newSubmit(requestID, second, millisecond, history.CodeOK), newRevision(requestID, second, history.StateRunning, "p0-c0", 0))
 	}
+	records = append(records, history.Record{JobEvents: []history.JobEvent{{TaskKey: history.TaskKey{RequestID: "rejected"}, Kind: history.JobStarted, Time: 2 * second, Cell: "p0-c0"}}})
 	result, _ := writeReport(t, append(records,
 		newRevision("succeeded", 6*second, history.StateSucceeded, "p0-c0", 0), newRevision("rejected", 7*second, history.StateRejected, "", 0),
 		newRevision("cancelled", 8*second, history.StateCancelled, "", 0), newRevision("resumed", 9*second, history.StatePending, "", 1),
 		newRevision("rejected-later", 10*second, history.StatePending, "", 1), newRevision("rejected-later", 11*second, history.StateRejected, "", 1),
 		newRevision("resumed", 12*second, history.StateRunning, "p1-c0", 1), newRevision("resumed", 13*second, history.StateFailed, "p1-c0", 1)))
 	evacuation := result.Evacuations[0]
-	expectEqual(t, "saved, fenced, cancelled", [3]int{evacuation.SavedJobs, evacuation.FencedJobs, evacuation.CancelledJobs}, [3]int{2, 2, 1})
+	expectEqual(t, "saved, fenced, unstarted, cancelled", [4]int{evacuation.SavedJobs, evacuation.FencedJobs, evacuation.UnstartedJobs, evacuation.CancelledJobs}, [4]int{2, 2, 1, 1})
 }
 
 func TestRecomputedWorkRunsFromCaptureToDeath(t *testing.T) {
