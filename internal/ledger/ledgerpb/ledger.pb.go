@@ -3300,7 +3300,9 @@ type Move struct {
 	// As Task.device_mask, on target.
 	DeviceMask uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
 	// The job leaves because its cell is drained or failing, and not for lack of capacity there.
-	IsEvacuation  bool `protobuf:"varint,600,opt,name=is_evacuation,json=isEvacuation,proto3" json:"is_evacuation,omitempty"`
+	IsEvacuation bool `protobuf:"varint,600,opt,name=is_evacuation,json=isEvacuation,proto3" json:"is_evacuation,omitempty"`
+	// The job saves only on its stop signal, and the move does not wait for the power that it needs for that.
+	DiscardsWork  bool `protobuf:"varint,601,opt,name=discards_work,json=discardsWork,proto3" json:"discards_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3422,6 +3424,13 @@ func (x *Move) GetDeviceMask() uint64 {
 func (x *Move) GetIsEvacuation() bool {
 	if x != nil {
 		return x.IsEvacuation
+	}
+	return false
+}
+
+func (x *Move) GetDiscardsWork() bool {
+	if x != nil {
+		return x.DiscardsWork
 	}
 	return false
 }
@@ -5578,7 +5587,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xd5\x03\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xfb\x03\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -5595,7 +5604,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eshares_storage\x18\x97\x01 \x01(\bR\rsharesStorage\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
 	"deviceMask\x12$\n" +
-	"\ris_evacuation\x18\xd8\x04 \x01(\bR\fisEvacuation\"\x86\a\n" +
+	"\ris_evacuation\x18\xd8\x04 \x01(\bR\fisEvacuation\x12$\n" +
+	"\rdiscards_work\x18\xd9\x04 \x01(\bR\fdiscardsWork\"\x86\a\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +

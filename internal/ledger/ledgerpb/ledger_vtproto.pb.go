@@ -2835,6 +2835,18 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardsWork {
+		i--
+		if m.DiscardsWork {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsEvacuation {
 		i--
 		if m.IsEvacuation {
@@ -5716,6 +5728,9 @@ func (m *Move) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeviceMask))
 	}
 	if m.IsEvacuation {
+		n += 3
+	}
+	if m.DiscardsWork {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -14126,6 +14141,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEvacuation = bool(v != 0)
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsWork", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardsWork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

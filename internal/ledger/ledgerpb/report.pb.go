@@ -1681,7 +1681,10 @@ type MoveFailureReport struct {
 	Instance    *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	MoveAttempt uint64                 `protobuf:"varint,2,opt,name=move_attempt,json=moveAttempt,proto3" json:"move_attempt,omitempty"`
 	// The chain member that failed, if known.
-	FailedCell    string `protobuf:"bytes,3,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
+	FailedCell string `protobuf:"bytes,3,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
+	// The job saves only on its stop signal, and lacks the power to respond. The source repeats
+	// the report until the power returns, or the record shows an abort or Move.discards_work.
+	LacksPower    bool `protobuf:"varint,4,opt,name=lacks_power,json=lacksPower,proto3" json:"lacks_power,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1735,6 +1738,13 @@ func (x *MoveFailureReport) GetFailedCell() string {
 		return x.FailedCell
 	}
 	return ""
+}
+
+func (x *MoveFailureReport) GetLacksPower() bool {
+	if x != nil {
+		return x.LacksPower
+	}
+	return false
 }
 
 // CopyReport states that the reporting cell has verified, or has lost, its
@@ -2711,12 +2721,14 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05claim\x18\xa5\x03 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\"k\n" +
 	"\x12MoveProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
-	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\x8b\x01\n" +
+	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\xac\x01\n" +
 	"\x11MoveFailureReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\x12\x1f\n" +
 	"\vfailed_cell\x18\x03 \x01(\tR\n" +
-	"failedCell\"\x8d\x01\n" +
+	"failedCell\x12\x1f\n" +
+	"\vlacks_power\x18\x04 \x01(\bR\n" +
+	"lacksPower\"\x8d\x01\n" +
 	"\n" +
 	"CopyReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x14\n" +

@@ -1753,6 +1753,16 @@ func (m *MoveFailureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksPower {
+		i--
+		if m.LacksPower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.FailedCell) > 0 {
 		i -= len(m.FailedCell)
 		copy(dAtA[i:], m.FailedCell)
@@ -3106,6 +3116,9 @@ func (m *MoveFailureReport) SizeVT() (n int) {
 	l = len(m.FailedCell)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksPower {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7010,6 +7023,26 @@ func (m *MoveFailureReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailedCell = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksPower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksPower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
