@@ -15,6 +15,9 @@ The options were compared by reasoning; only the chosen ones were built.
 | Its events | Final states | Every state: `RUNNING` and `SUSPENDED` change without a commit, and the feed does not say which field changed. |
 | Allowed hosts | Exact origins, checked before each request, without redirects or a proxy | A list of forbidden address ranges: an operator's own receiver is usually in one. |
 
+The listing first had only each task's present record, so it lost an event that a requeue had replaced. The store now keeps the replaced record, which the requeue's transaction already had, and counts it against the history limit.
+Rebuilding the event from the decisions was rejected: they lack the exit code, and the finish time from which its ID follows. The replaced records are read task by task, since a separate list of them would miss a requeue between the two lists.
+
 A schedule with an artifact trigger costs one read of each shard in every round of 0.5 s, and a webhook one watch of each shard. Thousands of either have not been measured.
 
 Measured three times on `umbra dev` with three servers of 4 threads each, on a host of 32 cores with a load average of about 80. The tasks of the array were rejected at once.

@@ -14,14 +14,12 @@ import (
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -140,44 +138,41 @@ func TestWebhookDeliversInOrderThroughFailuresAndFailover(t *testing.T) {
 
 func TestWebhookOutlastsTheChangeFeed(t *testing.T) {
 	t.Parallel()
+	const taskCount = 20
 	c := startTestCluster(t, 1, provision.Options{})
 	c.killServer("s0")
-	c.nodes["s0"].config.FeedBytes = 16 << 10
+	c.nodes["s0"].config.FeedBytes = 1
 	c.startServer("s0")
 	c.submitRejectedTask("earlier", nil)
 	receiver := c.startReceiver(&umbrav1.Webhook{})
 	receiver.statusCode.Store(http.StatusServiceUnavailable)
 	c.submitRejectedTask("blocked", nil)
 	c.waitForWebhookError("status 503")
-	c.submitRejectedTask("requeued", nil)
-	require.Value(c.tenant.Tasks.RequeueTask(t.Context(), &umbrav1.RequeueTaskRequest{RequestId: "requeued", Changes: &umbrav1.TaskChanges{Deadline: testDeadline}}))
-	require.Value(c.tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "requeued"}))
-	server, taskCount := c.nodes["s0"].server, 0
-	sequence := require.Value(server.shards.Query(t.Context(), 0, &shardpb.Query{})).Sequence
-	policy := require.Value(server.shards.ReadPolicy(t.Context(), 0))
-	require.WaitUntil(t, "the feed has expired", func() bool {
-		c.submitRejectedTask(fmt.Sprint("task", taskCount), nil)
-		taskCount++
-		filler := &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}
-		_ = server.shards.ExecuteAll(t.Context(), 0, slices.Repeat([]*ledgerpb.Command{filler}, 500)) // A busy shard may refuse some.
-		err := server.router.Watch(t.Context(), 0, &shardpb.WatchRequest{After: sequence}, func(*shardpb.WatchResult) error { return io.EOF })
-		return status.Code(err) == codes.OutOfRange
-	})
+	requeueTask := func(requestID string) {
+		c.submitRejectedTask(requestID, nil)
+		require.Value(c.tenant.Tasks.RequeueTask(t.Context(), &umbrav1.RequeueTaskRequest{RequestId: requestID, Changes: &umbrav1.TaskChanges{Deadline: testDeadline}}))
+	}
+	requeueTask("unfinished")
+	requeueTask("cancelled")
+	require.Value(c.tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "cancelled"}))
+	sequence := require.Value(c.nodes["s0"].server.shards.Query(t.Context(), 0, &shardpb.Query{})).Sequence
+	for index := range taskCount {
+		c.submitRejectedTask(fmt.Sprint("task", index), nil)
+		c.getTask(fmt.Sprint("task", index)) // The read forces a write, which ends a segment of the feed.
+	}
+	// The restart discards the recent transactions that a server also holds in memory.
+	c.killServer("s0")
+	c.startServer("s0")
+	c.waitForLeader(0)
+	requireCode(t, codes.OutOfRange, c.nodes["s0"].server.router.Watch(t.Context(), 0, &shardpb.WatchRequest{After: sequence}, func(*shardpb.WatchResult) error { return io.EOF }))
 
 	receiver.statusCode.Store(http.StatusOK)
 
 	for index := range taskCount {
 		receiver.waitForEvents(t, fmt.Sprint("task", index), "task.rejected")
 	}
+	receiver.waitForEvents(t, "blocked", "task.rejected")
+	receiver.waitForEvents(t, "unfinished", "task.rejected")
+	receiver.waitForEvents(t, "cancelled", "task.rejected", "task.cancelled")
 	receiver.waitForEvents(t, "earlier")
-	var eventTypes []string
-	require.WaitUntil(t, "the cancellation is delivered", func() bool {
-		eventTypes = receiver.listEventTypes("requeued")
-		return slices.Contains(eventTypes, "task.cancelled")
-	})
-	var violation error
-	if eventTypes[0] != "task.rejected" {
-		violation = fmt.Errorf("events = %v, expected task.rejected first", eventTypes)
-	}
-	require.ExpectedFailure(t, "webhook-misses-replaced-state", violation)
 }

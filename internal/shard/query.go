@@ -145,6 +145,8 @@ func queryStore(records *store.Store, query *shardpb.Query, page store.Page, res
 		} else {
 			result.Tasks, result.NextPageToken, err = records.ListTasks(kind.Tasks, page)
 		}
+	case *shardpb.Query_ReplacedTasks:
+		result.Tasks, result.NextPageToken, err = records.ListReplacedTasks(kind.ReplacedTasks, page)
 	case *shardpb.Query_Requests:
 		result.Tasks, err = records.FindRequests(kind.Requests.GetKeys())
 	case *shardpb.Query_SlotRequests:

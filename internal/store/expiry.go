@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,13 +26,16 @@ const (
 	expiryRowBytes = 256 << 10
 )
 
+// prefixedTables can have several rows for one task id.
+var prefixedTables = []byte{tableDecisions, tableReplacedTasks, tableSpecs}
+
 func getRetention(policy *ledgerpb.Policy) int64 {
 	return ledger.GetTaskRetention(policy)
 }
 
 // expiryTable deletes the rows of expired tasks. Each replica does so at its own pace, and its reads omit those tasks meanwhile.
 // Each row of the table lists the keys of tasks that finished in one second of
-// one write, so expiry reads no task. One prefix stands for a task's decisions, and one for its specs.
+// one write, so expiry reads no task. One prefix stands for a task's rows in each of prefixedTables.
 type expiryTable struct {
 	// newRows holds the lists of the write in progress.
 	newRows     map[expiryListKey][][]byte
@@ -83,6 +87,7 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bo
 		addKey(makeNumberKey(tableDecisions, task.Id))
 	}
 	if task.RequeueCount > 0 {
+		addKey(makeNumberKey(tableReplacedTasks, task.Id))
 		addKey(makeNumberKey(tableRequeues, task.Id))
 	}
 }
@@ -145,7 +150,7 @@ func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []by
 		if bytes.HasPrefix(key, []byte{tableRequeues}) {
 			delete(e.postponedUntil, parseLastNumber(key))
 		}
-		if !bytes.HasPrefix(key, []byte{tableDecisions}) && !bytes.HasPrefix(key, []byte{tableSpecs}) {
+		if len(key) == 0 || !slices.Contains(prefixedTables, key[0]) {
 			rows.delete(key)
 			continue
 		}

@@ -43,6 +43,9 @@ func (h *historyLimiter) recordQuota(quota *ledgerpb.Quota) {
 }
 
 func estimateHistoryBytes(task *ledgerpb.Task, encodedBytes int) int {
+	if task.RequeueCount > 0 {
+		encodedBytes += int(task.RequeueCount) * ledger.ReplaceSpec(task, nil).SizeVT() // The rows of tableReplacedTasks.
+	}
 	return encodedBytes + 2*(len(task.Tenant)+len(task.RequestId)) + taskOverheadBytes + estimateTermBytes(task) + decisionBytes*int(ledger.CountDecisions(task.Decision.GetVersion()))
 }
 

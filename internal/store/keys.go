@@ -21,6 +21,7 @@ const (
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
 	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed
 	tableFinishedTasks = 'f' // task id -> any other finished Task
+	tableReplacedTasks = 'g' // task id, requeue count -> a finished Task, without its spec, that a requeue replaced
 	tableTerms         = 'i' // term, task id -> nothing
 	tableTenantTerms   = 'j' // term, a key of tableRequests -> nothing
 	tableRequeues      = 'k' // task id -> the time up to which tableExpiry does not apply to a requeued task

@@ -19,6 +19,7 @@ func (w *writer) reopenTask(transaction *ledgerpb.Transaction) {
 	for _, table := range finishedTables {
 		w.rows.delete(makeNumberKey(table, finished.Id))
 	}
+	w.rows.putRecord(makeNumberKey(tableReplacedTasks, finished.Id, uint64(finished.RequeueCount)), ledger.GetRequeuedTask(transaction))
 	// A release that did not replicate expiry may have deleted the task on this replica alone.
 	w.addRequestKey(finished)
 	usage := w.usage.countTask(finished, -1)
@@ -28,6 +29,11 @@ func (w *writer) reopenTask(transaction *ledgerpb.Transaction) {
 		}
 	}
 	w.expiry.postponeTask(&w.rows, finished.Id, math.MaxInt64)
+}
+
+// ListReplacedTasks returns the final records of the task with the given id that requeues have replaced, oldest first and without specs.
+func (s *Store) ListReplacedTasks(id uint64, page Page) ([]*ledgerpb.Task, []byte, error) {
+	return listRows(s, makeNumberKey(tableReplacedTasks, id), page, decodeRow[ledgerpb.Task](s))
 }
 
 // postponeTask makes expiry ignore the task in the lists up to time.

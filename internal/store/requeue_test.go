@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -52,12 +53,16 @@ func TestRequeuedTaskExpiresOnlyAfterItsLastEnd(t *testing.T) {
 		commitRevision(live, succeeded, nil)
 		advanceTime(retention * 3 / 4)
 		expectTask(succeeded, 3)
+		replaced, _, err := f.ListReplacedTasks(failed.Id, Page{Size: 10})
+		if err != nil || len(replaced) != 1 || !proto.Equal(replaced[0], ledger.ReplaceSpec(failed, nil)) {
+			t.Errorf("delay %d: replaced records = %v (%v), expected the failed one", delay, replaced, err)
+		}
 		usage, _, err := f.ListUsage("a", Page{Size: 1})
 		if err != nil || usage[0].FailedTasks != 0 || usage[0].SucceededTasks != 1 || usage[0].EnergyJoules != 2 {
 			t.Errorf("usage = %v (%v), expected that of one task", usage, err)
 		}
 		advanceTime(retention)
-		for _, table := range append([]byte{tableRequests, tableDecisions, tableRequeues}, taskTables...) {
+		for _, table := range append([]byte{tableRequests, tableDecisions, tableRequeues, tableReplacedTasks}, taskTables...) {
 			if count := f.countRows(table); count != 0 {
 				t.Errorf("delay %d: table %c has %d rows after the retention", delay, table, count)
 			}

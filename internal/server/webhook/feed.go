@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
@@ -113,12 +115,15 @@ func (f *follower) followFeed(ctx context.Context) error {
 	})
 }
 
-// deliverRetainedTasks replaces the part of the feed that has expired by the present records of the tasks that have finished since.
+// deliverRetainedTasks replaces the part of the feed that has expired by the stored final records of the tasks that have finished since.
 func (f *follower) deliverRetainedTasks(ctx context.Context) error {
 	filter, err := f.newFilter()
 	if err != nil {
 		return err
 	}
+	// A task in any status may have had a selected one before a requeue.
+	statuses := filter.Statuses
+	filter.Statuses = nil
 	var next *serverpb.FeedPosition
 	for pageToken := []byte(nil); next == nil || len(pageToken) > 0; {
 		page, err := f.Shards.Query(ctx, f.shard, &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}, PageSize: shardclient.MaxPageSize, PageToken: pageToken})
@@ -126,18 +131,41 @@ func (f *follower) deliverRetainedTasks(ctx context.Context) error {
 			return err
 		}
 		next, pageToken = cmp.Or(next, &serverpb.FeedPosition{Sequence: page.Sequence, Time: page.Time}), page.NextPageToken
-		var tasks []*ledgerpb.Task
+		var records []*ledgerpb.Task
 		for _, task := range page.Tasks {
-			if task.FinishedAt+task.FinishDelay >= f.position.Time {
-				tasks = append(tasks, task)
+			replaced, err := f.listReplacedRecords(ctx, task)
+			if err != nil {
+				return err
 			}
+			records = append(append(records, replaced...), task)
 		}
-		if err := f.deliverTasks(ctx, tasks); err != nil {
+		records = slices.DeleteFunc(records, func(record *ledgerpb.Task) bool {
+			return !slices.Contains(statuses, record.Status) || record.FinishedAt+record.FinishDelay < f.position.Time
+		})
+		if err := f.deliverTasks(ctx, records); err != nil {
 			return err
 		}
 	}
 	f.savedAt = time.Time{}
 	return f.advancePosition(ctx, next)
+}
+
+// listReplacedRecords returns the final records that precede task, oldest first.
+func (f *follower) listReplacedRecords(ctx context.Context, task *ledgerpb.Task) (records []*ledgerpb.Task, _ error) {
+	if task.RequeueCount == 0 {
+		return nil, nil
+	}
+	// Of the spec's fields that an event shows, a requeue changes only the failed dependencies.
+	spec := ledger.CopyMessage(task.Spec)
+	spec.Pipeline = &ledgerpb.Pipeline{Group: task.Spec.GetPipeline().GetGroup()}
+	err := f.Shards.QueryEveryPage(ctx, f.shard, &shardpb.Query{Kind: &shardpb.Query_ReplacedTasks{ReplacedTasks: task.Id}}, func(page *shardpb.QueryResult) {
+		for _, record := range page.Tasks {
+			if record.RequeueCount < task.RequeueCount { // The feed has a requeue that followed the read of task.
+				records = append(records, ledger.ReplaceSpec(record, spec))
+			}
+		}
+	})
+	return records, err
 }
 
 // advancePosition is called once every event before next has been delivered.

@@ -57,6 +57,7 @@ type Query struct {
 	//	*Query_RefusedCalls
 	//	*Query_FeedAfter
 	//	*Query_Arrivals
+	//	*Query_ReplacedTasks
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -312,6 +313,15 @@ func (x *Query) GetArrivals() *ArrivalPosition {
 	return nil
 }
 
+func (x *Query) GetReplacedTasks() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ReplacedTasks); ok {
+			return x.ReplacedTasks
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
@@ -433,6 +443,11 @@ type Query_Arrivals struct {
 	Arrivals *ArrivalPosition `protobuf:"bytes,520,opt,name=arrivals,proto3,oneof"`
 }
 
+type Query_ReplacedTasks struct {
+	// tasks: the final records of the task with this id that requeues have replaced, oldest first and without specs; paged.
+	ReplacedTasks uint64 `protobuf:"varint,521,opt,name=replaced_tasks,json=replacedTasks,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -476,6 +491,8 @@ func (*Query_RefusedCalls) isQuery_Kind() {}
 func (*Query_FeedAfter) isQuery_Kind() {}
 
 func (*Query_Arrivals) isQuery_Kind() {}
+
+func (*Query_ReplacedTasks) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1316,7 +1333,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xbe\a\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xe8\a\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1345,7 +1362,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\rrefused_calls\x18x \x01(\bH\x00R\frefusedCalls\x12 \n" +
 	"\n" +
 	"feed_after\x18\xd4\x02 \x01(\x04H\x00R\tfeedAfter\x12;\n" +
-	"\barrivals\x18\x88\x04 \x01(\v2\x1c.umbra.shard.ArrivalPositionH\x00R\barrivals\x12!\n" +
+	"\barrivals\x18\x88\x04 \x01(\v2\x1c.umbra.shard.ArrivalPositionH\x00R\barrivals\x12(\n" +
+	"\x0ereplaced_tasks\x18\x89\x04 \x01(\x04H\x00R\rreplacedTasks\x12!\n" +
 	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kindJ\x04\by\x10z\"5\n" +
 	"\bTaskKeys\x12)\n" +
@@ -1526,6 +1544,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_RefusedCalls)(nil),
 		(*Query_FeedAfter)(nil),
 		(*Query_Arrivals)(nil),
+		(*Query_ReplacedTasks)(nil),
 	}
 	file_shard_shardpb_query_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

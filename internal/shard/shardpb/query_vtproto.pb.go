@@ -521,6 +521,20 @@ func (m *Query_Arrivals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_ReplacedTasks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_ReplacedTasks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedTasks))
+	i--
+	dAtA[i] = 0x20
+	i--
+	dAtA[i] = 0xc8
+	return len(dAtA) - i, nil
+}
 func (m *TaskKeys) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1774,6 +1788,15 @@ func (m *Query_Arrivals) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Query_ReplacedTasks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacedTasks))
 	return n
 }
 func (m *TaskKeys) SizeVT() (n int) {
@@ -3037,6 +3060,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Arrivals{Arrivals: v}
 			}
 			iNdEx = postIndex
+		case 521:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedTasks", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Query_ReplacedTasks{ReplacedTasks: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
