@@ -15,6 +15,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 	"github.com/minio/minio-go/v7"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -67,9 +68,9 @@ func testObjectStorage(t *testing.T) {
 func testRegistryImport(t *testing.T) {
 	source := storagetest.StartRegistry(t) + "/team/imaging:3.2"
 	var index oci.ImageIndex = empty.Index
-	for _, architecture := range []string{"s390x", runtime.GOARCH} {
-		image := imagetest.Build(t, []string{"BUILT_FOR=" + architecture}, imagetest.BuildProgramLayer(t, "sh"))
-		index = mutate.AppendManifests(index, mutate.IndexAddendum{Add: image, Descriptor: oci.Descriptor{Platform: &oci.Platform{OS: "linux", Architecture: architecture}}})
+	for _, platform := range []string{"s390x", runtime.GOARCH + "/v9", runtime.GOARCH} {
+		image := imagetest.Build(t, []string{"BUILT_FOR=" + platform}, imagetest.BuildProgramLayer(t, "sh"))
+		index = mutate.AppendManifests(index, mutate.IndexAddendum{Add: image, Descriptor: oci.Descriptor{Platform: require.Value(oci.ParsePlatform("linux/" + platform))}})
 	}
 	reference, err := name.ParseReference(source)
 	require.NoError(t, err)
@@ -82,6 +83,18 @@ func testRegistryImport(t *testing.T) {
 
 	expectCommand(t, "artifact import docker://"+source+" --architecture riscv64", exitFailure, "riscv64")
 	expectCommand(t, "artifact import docker://"+source+"1", exitFailure, "manifest unknown")
+
+	pushImage := func(tagSuffix string, image oci.Image) string {
+		require.NoError(t, remote.Write(require.Value(name.ParseReference(source+tagSuffix)), image))
+		return "artifact import docker://" + source + tagSuffix
+	}
+	importCommand := pushImage("-arm64", require.Value(mutate.ConfigFile(empty.Image, &oci.ConfigFile{OS: "linux", Architecture: "arm64"})))
+	expectCommand(t, importCommand+" --architecture amd64", exitFailure, "linux/arm64, expected linux/amd64")
+	expectCommand(t, importCommand, 0, "COMPLETE")
+	importCommand = pushImage("-windows", require.Value(mutate.ConfigFile(empty.Image, &oci.ConfigFile{OS: "windows", Architecture: "amd64"})))
+	expectCommand(t, importCommand, exitFailure, "windows/amd64, expected linux")
+	importCommand = pushImage("-chart", mutate.ConfigMediaType(mutate.MediaType(empty.Image, types.OCIManifestSchema1), "application/vnd.cncf.helm.config.v1+json"))
+	expectCommand(t, importCommand, exitFailure, "helm", "expected that of a container image")
 }
 
 func testPipeImport(t *testing.T) {
