@@ -120,7 +120,11 @@ func downloadAsNewFiles(ctx context.Context, cluster *connection, requestID stri
 
 func setRunDefaults(task *taskfile.Task, defaults *umbrav1.RunDefaults) {
 	task.Spec.PowerWatts = cmp.Or(task.Spec.PowerWatts, defaults.GetPowerWatts(), defaultRunWatts)
-	task.Spec.Duration = cmp.Or(task.Spec.Duration, task.Spec.MaxDuration, defaults.GetDuration(), durationpb.New(defaultRunDuration))
+	defaultDuration := defaults.GetDuration()
+	if limit := task.Spec.MaxDuration; limit != nil && (defaultDuration == nil || limit.AsDuration() < defaultDuration.AsDuration()) {
+		defaultDuration = limit
+	}
+	task.Spec.Duration = cmp.Or(task.Spec.Duration, defaultDuration, durationpb.New(defaultRunDuration))
 	task.Spec.MemoryBytes = cmp.Or(task.Spec.MemoryBytes, defaults.GetMemoryBytes())
 	task.Spec.StateBytes = cmp.Or(task.Spec.StateBytes, defaults.GetStateBytes())
 	task.Spec.Image = cmp.Or(task.Spec.Image, defaults.GetImage())

@@ -104,6 +104,7 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		expectSpec(getSpec("defaulted"), "250 30m0s 500000000 20000000")
 		expectSpec(getSpec("overridden", "--power 60W --state 1MB"), "60 30m0s 500000000 1000000")
 		expectSpec(getSpec("limited", "--max-duration 1m"), "250 1m0s 500000000 20000000")
+		expectSpec(getSpec("loosely-limited", "--max-duration 20h"), "250 30m0s 500000000 20000000")
 
 		expectCommand(t, "tenant defaults --power 0 --duration 0s --memory 0 --state 0", 0, "")
 		expectSpec(getSpec("cleared"), fmt.Sprint("100 10m0s ", 1<<30, 64<<20))

@@ -5,9 +5,12 @@ import subprocess
 import sys
 import tempfile
 import unittest
+import uuid
 from dataclasses import replace
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import umbra
 
@@ -71,12 +74,28 @@ class ExecutorTest(unittest.TestCase):
         self.addCleanup(update_defaults, {})
         update_defaults({"powerWatts": 70, "duration": "90s", "stateBytes": "5000000"})
 
-        # No cell has the label, so the task is rejected, and the jobs need no Python.
-        with umbra.Executor(self.client, power_watts=40, requirements={"sensor": "x"}, group="defaults") as executor:
-            executor.submit(abs, -1)
-
-        (spec,) = [task.message["spec"] for task in self.client.list_tasks(group="defaults")]
+        spec = self.submit_call(power_watts=40)
         self.assertEqual((spec["powerWatts"], spec["duration"], spec["stateBytes"]), (40, "90s", "5000000"))
+        self.assertEqual(self.submit_call(max_duration=timedelta(hours=1))["duration"], "90s")
+        self.assertEqual(self.submit_call(max_duration=timedelta(minutes=1))["duration"], "60s")
+
+    def test_defaults_follow_other_keywords(self) -> None:
+        self.assertEqual(self.submit_call(max_duration=timedelta(minutes=1))["duration"], "60s")
+        for start in (timedelta(days=2), datetime.now(UTC) + timedelta(days=2)):
+            spec = self.submit_call(earliest_start=start)
+            window = datetime.fromisoformat(spec["deadline"]) - datetime.fromisoformat(spec["earliestStart"])
+            self.assertEqual(window, timedelta(days=1, minutes=10))
+        platforms = [{"cellClasses": [{}, {"devices": {"kind": "gpu", "powerWatts": 300}}]}]
+        with mock.patch.object(self.client, "list_platforms", return_value=platforms):
+            self.assertEqual(self.submit_call(resources={"gpu": 2})["powerWatts"], 700)
+
+    def submit_call(self, **spec_fields: Any) -> Any:
+        """Return the spec of a call. No cell has its label, so the task is rejected, and the cells need no Python."""
+        group = f"call-{uuid.uuid4().hex}"
+        with umbra.Executor(self.client, requirements={"sensor": "x"}, group=group, **spec_fields) as executor:
+            executor.submit(abs, -1)
+        (task,) = self.client.list_tasks(group=group)
+        return task.message["spec"]
 
     def test_output_paths_are_refused(self) -> None:
         with self.assertRaisesRegex(TypeError, "output_paths"):

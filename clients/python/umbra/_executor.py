@@ -2,15 +2,17 @@
 
 import hashlib
 import io
+import math
 import pickle
 import sys
 import tempfile
+import time
 import uuid
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
-from datetime import timedelta
+from datetime import datetime, timedelta
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
@@ -53,8 +55,11 @@ class Executor(ThreadPoolExecutor):
         super().__init__(max_workers)
         if "output_paths" in spec_fields:
             raise TypeError("an Executor takes no output_paths; return the content from the function")
-        fields = read_default_fields(client) | spec_fields
-        fields.setdefault("deadline", fields["duration"] + timedelta(days=1))
+        fields = read_default_fields(client, spec_fields) | spec_fields
+        start = fields.get("earliest_start") or timedelta()
+        if isinstance(start, datetime) and start.timestamp() < time.time():
+            start = timedelta()
+        fields.setdefault("deadline", start + fields["duration"] + timedelta(days=1))
         self._client = client
         self._spec = TaskSpec(command=["python3", "-c", JOB_PROGRAM], **fields)
         sys.modules.setdefault("__mp_main__", sys.modules["__main__"])
@@ -91,16 +96,29 @@ class Executor(ThreadPoolExecutor):
         return result
 
 
-def read_default_fields(client: Client) -> dict[str, Any]:
-    """Return the fields of TaskSpec that the tenant's defaults set, or else the built-in ones."""
+def read_default_fields(client: Client, spec_fields: dict[str, Any]) -> dict[str, Any]:
+    """Return the fields of TaskSpec that `umbra run` would add to spec_fields: the tenant's, or else built-in ones."""
     defaults = client.get_run_defaults()
+    durations = [spec_fields["max_duration"]] if spec_fields.get("max_duration") else []
+    if "duration" in defaults:
+        durations.append(timedelta(seconds=float(defaults["duration"].removesuffix("s"))))
     return {
-        "power_watts": defaults.get("powerWatts", 100),
-        "duration": timedelta(seconds=float(defaults.get("duration", "600s").removesuffix("s"))),
+        "power_watts": defaults.get("powerWatts", 100) + read_device_watts(client, spec_fields.get("resources", {})),
+        "duration": min(durations, default=timedelta(minutes=10)),
         "memory_bytes": int(defaults.get("memoryBytes", 0)) or None,
         "state_bytes": int(defaults.get("stateBytes", 0)) or None,
         "image": defaults.get("image") or None,
     }
+
+
+def read_device_watts(client: Client, resources: Mapping[str, float]) -> float:
+    """Return the draw of the devices in resources, on the cells where it is highest."""
+    if not resources:
+        return 0
+    platforms = client.list_platforms()
+    offers = [cells.get("devices", {}) for platform in platforms for cells in platform.get("cellClasses", [])]
+    draws = [offer.get("powerWatts", 0) * math.ceil(resources.get(offer.get("kind", ""), 0)) for offer in offers]
+    return float(max(draws, default=0))
 
 
 @cache
