@@ -15,7 +15,7 @@ Ground cells, imports and exports, ingest, orbit schedules, clock witnesses and 
 | Orbit schedules | Five orbits of three platforms, a failover every 10 s, and a gap of almost two orbits | One run for each orbit |
 | Clock witnesses | All servers an hour ahead for 45 s, with a killed, paused or transferred leader, restarted agents, two shards, or only a ground cell in contact | No task expired, and no schedule ran early |
 
-Imports from a registry were not tried.
+Imports from a registry were tried [after the release](#after-the-release).
 
 | Finding | Cause | Fix |
 | --- | --- | --- |
@@ -68,6 +68,24 @@ durability, outputs, budgets, schedules and webhooks.
 
 A second run, on the product code of 031cb37b with seed 5, played `roll_back_agents`, `full_cut`, `evacuate_to_hot_cells`, `kill_during_drain`, `oscillation`, `cut_between_leaderships`, `maintenance`,
 `pause_agents_until_fenced` and `gap_with_cut`. It recorded 9,205 tasks, 224 moves, 187 resumed programs and 175 scheduled runs, and none of the 64 checks found anything. Neither run played the audit's other faults, or `--restore`.
+
+## After the release
+
+An independent tester ran these on 560e578f.
+
+| What | Tried | Outcome |
+| --- | --- | --- |
+| `--restore` | Three servers, one shard | 36 of 36 jobs succeeded, 18 of them resumed, with 1,072 intact outputs |
+| Imports from a registry | Docker and OCI manifests; gzip, zstd, plain and repeated layers; whiteouts; tags, digests and a moved tag; flipped, short and long blobs; indexes | No wrong byte. Two findings, below |
+| Defaults of a tenant | With images, deletion, repeated IDs, extreme values and the other flags of `umbra run` | Two findings, below |
+| A partner loses a claimed result (8ac4967a) | Three results go to the partner in a gap, and its packs are damaged or deleted. The source lives, dies or returns late, the partner may restart, and the crosslink is up or down: 12 runs | All 36 outputs were right, and no job ran under its claimed epoch. A result is computed again if its source returns only after the partner has reported the loss |
+
+| Finding | Fix |
+| --- | --- |
+| An import took the first image of an index that matched, such as `amd64/v3`, where a cell takes the lowest variant of an uploaded layout | It takes the lowest |
+| An import stored a Helm chart, a Windows image, or an arm64 image despite `--architecture amd64`. Only its tasks failed | It is refused |
+| `umbra run --max-duration 20h` declared 20 hours, although the tenant's default was a minute | The limit only shortens that default |
+| The Python executor's defaults ignored `max_duration`, `earliest_start` and the draw of devices, so those specs were refused or rejected | It follows `umbra run` |
 
 ## What the audit does not check
 

@@ -105,3 +105,24 @@ The maintainer of CI read three later changes, of other authors.
 | In the audit, a lease may use the quota of a window until that begins | Approved. The manual gives a lease the quota that no reservation uses, and a planted violation has a window that has begun. |
 | A canary that was submitted too near a planned gap may miss its deadline | Approved. Its cell cannot have received it. A planted violation is submitted 0.2 s earlier. |
 | A restart of its own agent may discard an ended stage | Approved. Other tasks had that exemption by their reason, which a stage's recall replaces. Planted violations cover another cell and another task. |
+
+## The promises of 0.3.0
+
+An independent tester compared `docs/guarantees.md` at a41727b4 and 560e578f. P1 to P5 are no weaker, except for the gap of a ground link, which the design prescribes.
+
+| Change | Verdict |
+| --- | --- |
+| A gap excuses `reserved_over_limit` and `late_publication` | The prescribed condition. The checker excuses only an injected gap of that cell, and never metered draw. |
+| A cell's division of power among leases is not committed | A wider exception, outside P1 to P5. The design's dispatch requires it, and a lease takes nothing from a reservation. |
+| A granted epoch commits once adopted, and the next epoch may commit a fenced job's result | As strong: only the current epoch commits. |
+| A silent platform delays results "for 15 minutes", and no longer "until it is fenced" | The same time by default. The text promises too much, since a planned gap does not count toward it. |
+| An interrupted array keeps its tasks | Stronger. That was so before, and a refused array now keeps none. |
+| Clocks, the agent's own power, `silent_slowdown` and the earliest start | Stronger. |
+
+## Changes after 0.3.0
+
+The same tester read these changes of other authors.
+
+| Change | Verdict |
+| --- | --- |
+| The demo must save every started job (6db1f2e8) | Approved. It restores the assertion from before 560e578f, less the jobs that never started on the cell, and keeps the count of moved jobs. |
