@@ -9,8 +9,6 @@ from history import GRACE_SECONDS, History, Key, Violations, get_key, is_finishe
 from job_checks import MINORITY_FAULT_NAMES
 
 AWAITING_SECONDS = 3
-# An overrunning job without power is ended this long before its deadline.
-OVERRUN_MARGIN_SECONDS = 3
 # The planner's 15% is of the predicted work, which differs from the declared work that this check sums.
 BEGUN_WORK_SHARE = 0.2
 REJECTION_CODE = "REASON_CODE_PIPELINE_DOES_NOT_FIT"
@@ -88,7 +86,6 @@ def check_time_limits(history: History) -> Violations:
             if task["state"] != "TASK_STATE_FAILED" or "did not exit" not in task.get("failure", ""):
                 continue
             spec, end = task["spec"], parse_time(task["finishedAt"])
-            margin = OVERRUN_MARGIN_SECONDS if end > starts[key] + get_duration(spec) else 0
             max_seconds = float(spec.get("maxDuration", "infs").removesuffix("s"))
-            if end < min(parse_time(spec["deadline"]) - margin, starts[key] + max_seconds) - CLOCK_TOLERANCE_SECONDS:
+            if end < min(parse_time(spec["deadline"]), starts[key] + max_seconds) - CLOCK_TOLERANCE_SECONDS:
                 yield f"{key} was ended at {task['finishedAt']}, before its deadline and its max_duration"

@@ -21,6 +21,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Cuts, large tasks and preemption | [making-room](making-room.md) | `planner` | Current |
 | One phase, one eviction record, and leases | [phases-evictions-and-leases](phases-evictions-and-leases.md) | `planner/preemption`, `ledger` | Current |
 | Who must wait for a save | [save-times](save-times.md) | `planner/preemption` | Current |
+| How a job ends at its limits | [time-limits](time-limits.md) | `agent/core`, `planner` | Current |
 | A critical window is reviewed until it starts | [blocked-windows](blocked-windows.md) | `planner` | Current |
 | A stored rank, and no storm after a cut | [stored-rank](stored-rank.md) | `planner`, `ledger` | Current |
 | Moving small jobs to place a large one | [relocation](relocation.md) | `planner` | Current |

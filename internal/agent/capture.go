@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -164,6 +165,12 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 // prepareResult completes the outcome of a program in result, if the operation captures its result. If the program has
 // exited with status 0 but without one of its declared outputs, it returns those of the others that no version holds yet.
 func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation, result *core.Result) (partialOutputs []*umbrav1.Output, err error) {
+	if w.hasFailureFiles && !operation.HasFailed { // An update has revoked the job's timeout.
+		if err := os.RemoveAll(filepath.Join(w.job.ResultDirectory, driver.FailureDirectoryName)); err != nil {
+			return nil, err
+		}
+		w.hasFailureFiles = false
+	}
 	if succeeding, isSucceeding := w.instance.(driver.Succeeding); isSucceeding && operation.Purpose == core.PurposeResult && !operation.HasFailed {
 		succeeding.MarkSuccess()
 	}
@@ -181,6 +188,7 @@ func (w *workspace) prepareResult(ctx context.Context, operation *core.Operation
 	}
 	if keeping, isKeeping := w.instance.(driver.FailureKeeping); isKeeping {
 		keeping.KeepFailureFiles(ctx)
+		w.hasFailureFiles = true
 	}
 	result.SuspectedCellFault, err = w.findSpaceShortage()
 	return partialOutputs, err

@@ -54,6 +54,8 @@ type workspace struct {
 	initialShortageCount int64
 	// hasUnstoredResult is set from the writing of an exitRecord until the capture of the result.
 	hasUnstoredResult bool
+	// hasFailureFiles is set while the result directory has the files of Spec.FailurePaths.
+	hasFailureFiles bool
 	// hasResultRecord is set once the directories have a resultRecord.
 	hasResultRecord bool
 	// resultRepair captures the stored result again, as the same version. It is nil until the result is stored.

@@ -94,12 +94,14 @@ func IsOverrunning(task *ledgerpb.Task) bool {
 	return spec.MayOverrun && task.WorkDone >= spec.Power*(GetPlannedDuration(task)+OverrunGrace)
 }
 
-// timeoutMargin is the milliseconds before its deadline from which a job without a reservation can get no further one.
-const timeoutMargin = 1_000
-
 // IsAtTimeLimit reports whether spec allows no more run time to a job that has done workDone at time.
 func IsAtTimeLimit(spec *ledgerpb.Spec, workDone, time int64) bool {
-	return !spec.MayOverrun && workDone >= spec.Power*spec.MaxDuration || time+timeoutMargin >= spec.Deadline
+	return !spec.MayOverrun && workDone >= spec.Power*spec.MaxDuration || time >= spec.Deadline
+}
+
+// IsTimeoutRevoked reports whether exit is a timeout at a limit that an update has raised to that of spec.
+func IsTimeoutRevoked(spec *ledgerpb.Spec, exit *ledgerpb.ExitReport) bool {
+	return exit.IsTimedOut && !IsAtTimeLimit(spec, exit.WorkDone, exit.ExitedAt)
 }
 
 // DescribeTimeout returns the failure of a job that is ended because it can get no more run time.

@@ -42,8 +42,9 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		if task.WorkTime < lifecycle.GetReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*lifecycle.ProfilePadding {
 			return commit.EmptyResult
 		}
-		if now >= task.Spec.Deadline && extendWork(task.WorkTime, task) {
-			return commit.EmptyResult // A gap has delayed the report, and the job may have exited in time since.
+		if !ledger.IsAtTimeLimit(task.Spec, task.WorkDone, task.WorkTime) || now >= task.Spec.Deadline && extendWork(task.WorkTime, task) {
+			// The cell ends the job at its deadline. If a gap has delayed the report, the job may have exited in time since.
+			return commit.EmptyResult
 		}
 		task.Failure = ledger.DescribeTimeout(task.Spec)
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
@@ -90,6 +91,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal != nil {
 		return refusal
 	}
+	if ledger.IsTimeoutRevoked(old.Spec, report) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d has a higher limit than the one at which epoch=%d timed out", old.Id, old.Epoch)
+	}
 	block := p.exits.Allocate(p.state.KeepsTasksDecoded())
 	task := lifecycle.CopyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
@@ -100,7 +104,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	gaps.RecordStart(task, min(now, cmp.Or(report.ExitedAt, now)), task.WorkDone/task.Spec.Power)
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isExcused := (report.Interrupted || report.IsTimedOut || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
+	isExcused := (report.Interrupted || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
 	if !isExcused {
 		block.exitCode = report.ExitCode
 		task.ExitCode, task.Failure = &block.exitCode, report.Failure

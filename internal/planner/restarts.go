@@ -37,9 +37,6 @@ const (
 func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
 	count, suspectedCount, slack := task.Restart.GetCount(), task.Restart.GetSuspectedCount(), computeRestartSlack(now, task)
 	switch {
-	case report.IsTimedOut && !ledger.IsAtTimeLimit(task.Spec, report.WorkDone, report.ExitedAt):
-		// An update has raised the limit, and had not reached the cell.
-		return slack > 0
 	case !report.Interrupted:
 		// A task that could not run again fails with this instance's exit code and logs.
 		if report.SuspectedCellFault == "" || suspectedCount >= maxSuspectedRestarts || slack <= 0 {

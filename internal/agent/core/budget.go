@@ -224,7 +224,7 @@ func (c *Cell) grantPower(j *job, granted load) {
 	if ledger.NeedsObject(j.origin.Spec) {
 		c.setDriverPower(j)
 	}
-	if isSuspension && j.phase == phaseRunning && !j.isPausedForMove() {
+	if isSuspension && j.isLive() && !j.isPausedForMove() {
 		j.isSuspended = true
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED})
 	} else if isResumption && j.isSuspended {

@@ -122,7 +122,7 @@ func (c *Cell) advanceClaim(j *job) bool {
 	if c.isSynchronized && c.isDue(j, cl.reportAt) {
 		report := &ledgerpb.ClaimReport{
 			Claim: cl.Claim, WorkDone: max(j.workDone, j.exit.GetWorkDone(), cl.lastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone()),
-			HasJobEnded: j.phase == phaseExited || j.hasEnded, IsLost: isLost, LastPoint: cl.lastPoint,
+			HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: isLost, LastPoint: cl.lastPoint,
 		}
 		delete(c.reporters, cl.reportNumber)
 		cl.reportNumber, cl.reportAt = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}}), Never

@@ -224,10 +224,7 @@ func (c *Cell) completeCapture(j *job, result Result) {
 			j.exit.Failure = cmp.Or(j.exit.Failure, SanitizeMessage(result.Failure))
 			c.sealExit(j)
 		} else if pending.purpose != PurposePrecopy {
-			c.recordEvent(j, &umbrav1.JobEvent{
-				Kind:              umbrav1.JobEventKind_JOB_EVENT_KIND_CHECKPOINT_CAPTURED,
-				CheckpointVersion: pending.content.Sequence, StateDigest: pending.content.StateTree, Outputs: j.announceOutputs(),
-			})
+			c.recordCapture(j)
 			c.saveOnboardPoint(j)
 		}
 	case StatusJobFailed:
@@ -241,6 +238,14 @@ func (c *Cell) completeCapture(j *job, result Result) {
 	default:
 		c.recordLocalFailure(j, result.Message)
 	}
+}
+
+// recordCapture records the job event of the captured commit.
+func (c *Cell) recordCapture(j *job) {
+	c.recordEvent(j, &umbrav1.JobEvent{
+		Kind:              umbrav1.JobEventKind_JOB_EVENT_KIND_CHECKPOINT_CAPTURED,
+		CheckpointVersion: j.commit.content.Sequence, StateDigest: j.commit.content.StateTree, Outputs: j.announceOutputs(),
+	})
 }
 
 // listChain returns the cells to which the job's commit is copied, in order.

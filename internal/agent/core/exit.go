@@ -111,21 +111,17 @@ func (c *Cell) applyDriverExit(j *job, exit *ledgerpb.ExitReport) {
 	}
 }
 
-// endCompletedWork handles an instance that has done the work that its task
-// requested, or that of getExitWork, with which it succeeds. Any other is ended only if its reservation
-// has run out and cannot be extended; the planner would do so too, but without its logs.
+// endCompletedWork handles an instance that has done the work that its task requested, or that of getExitWork, with which it succeeds.
 func (c *Cell) endCompletedWork(j *job) {
-	spec, ledgerTime := j.task.Spec, c.getLedgerTime()
-	if j.workDone >= getExitWork(spec) {
-		if j.hasEnded = true; endsAsDeclared(spec) {
-			j.endReportAt = c.now + firstProgressDelay // The planner expects this end.
-		}
-		c.exitInstance(j, &ledgerpb.ExitReport{})
+	spec := j.task.Spec
+	if j.workDone < getExitWork(spec) {
+		c.enforceTimeLimit(j)
 		return
 	}
-	if ledger.IsAtTimeLimit(spec, j.workDone, ledgerTime) && !j.isPausedForMove() && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never) == 0 {
-		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec), IsTimedOut: true})
+	if j.hasEnded = true; endsAsDeclared(spec) {
+		j.endReportAt = c.now + firstProgressDelay // The planner expects this end.
 	}
+	c.exitInstance(j, &ledgerpb.ExitReport{})
 }
 
 // exitInstance ends an instance, and begins to commit its result.
@@ -169,6 +165,12 @@ func (c *Cell) sealExit(j *job) {
 	j.exit.Claim = j.claim.getRecord()
 	c.effects.SaveExit(j.exit)
 	c.wakeStages(j)
+	if j.isLive() { // Its timeout may yet be revoked.
+		if j.commit.content != nil {
+			c.recordCapture(j)
+		}
+		return
+	}
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED
 	if j.exit.Interrupted {
 		kind = umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED

@@ -133,6 +133,11 @@ func (j *job) getInstance() *ledgerpb.Instance {
 	return &ledgerpb.Instance{TaskId: j.id, Epoch: j.epoch}
 }
 
+// isLive reports whether the instance can use power again: it follows its profile, or only a timeout suspends it.
+func (j *job) isLive() bool {
+	return j.phase == phaseRunning || j.phase == phaseExited && j.exit.IsTimedOut && !j.hasEnded
+}
+
 // wakeBy makes the job due at time, or earlier.
 func (j *job) wakeBy(time int64) { j.wakeAt = min(j.wakeAt, time) }
 
@@ -205,6 +210,9 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting && j.task.Move != nil {
 		c.reportRestoreWait(j)
 	}
+	if j.phase == phaseExited && j.exit.IsTimedOut {
+		c.reviewTimeout(j)
+	}
 	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= min(getRequestedWork(j.task)+min(0, j.task.ExtraWork), getExitWork(j.task.Spec)) {
 		c.endCompletedWork(j)
 	}
@@ -233,7 +241,7 @@ func getRequestedWork(task *ledgerpb.Task) int64 { return task.Spec.Power * task
 
 // removeInstance ends an instance that the schedule no longer shows, and discards its staged outputs.
 func (c *Cell) removeInstance(j *job) {
-	if j.phase == phaseRunning {
+	if j.isLive() {
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED})
 	}
 	if j.phase == phaseExited || j.onboard.saved != nil {

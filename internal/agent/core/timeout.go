@@ -1,0 +1,42 @@
+package core
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A timeout is provisional until the ledger commits it, because an update that raises the limit may be on its way.
+// The instance stays suspended while its result is stored, and the planner refuses an exit at a limit that the task no longer has.
+
+// enforceTimeLimit ends an instance that has no profile left, at its max_duration or its deadline. Before those it may get an extension.
+func (c *Cell) enforceTimeLimit(j *job) {
+	spec, ledgerTime := j.task.Spec, c.getLedgerTime()
+	switch {
+	case !ledger.IsAtTimeLimit(spec, j.workDone, ledgerTime):
+		j.wakeBy(spec.Deadline - c.clockOffset)
+	case !j.isPausedForMove() && ledger.SumWork(ledger.GetProfile(j.task), ledgerTime, Never) == 0:
+		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec), IsTimedOut: true})
+	}
+}
+
+// reviewTimeout continues an instance that has timed out, once its record has a higher limit.
+// If its job is gone, as after a restart of the agent, the timeout becomes an interruption.
+func (c *Cell) reviewTimeout(j *job) {
+	if j.claim != nil || !ledger.IsTimeoutRevoked(j.task.Spec, j.exit) {
+		return
+	}
+	c.dropCommit(j)
+	if !j.isLive() {
+		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: j.exit.Failure, Interrupted: true, IsPlanned: true})
+		return
+	}
+	j.phase, j.exit = phaseRunning, nil
+	// The stored result repeats an earlier state, and a restore would take it for the job's end until a version follows it.
+	j.checkpointAt, j.capturedWork = c.now, -1
+	j.progressAt, j.progressSentAt = c.now, 0
+	if j.onboard.saved != nil {
+		c.effects.SaveExit(j.onboard.saved)
+	} else {
+		c.effects.ForgetExit(j.id)
+	}
+}

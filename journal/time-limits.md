@@ -1,0 +1,24 @@
+# How a job ends at its limits
+
+## A timeout is provisional
+
+**Problem.** A cell ends a job at the `max_duration` or the deadline that it knows, and stores a result. If an update raised that limit before the exit
+committed, the planner restarted the job from its last checkpoint (`raised-limit-repeats-work`). That was 11 of the 24 contention seeds that failed among 20,000.
+
+| Option | Result |
+| --- | --- |
+| Resume from the state in the exit report | The first guess, and the known issue said that this state was later. It is not: the result of any failure repeats the last saved state. The old test had built a report that no agent sends. |
+| Capture the present state at a timeout, and resume from that | Not built. It helps only `process` and `automatic` checkpoints, since a suspended job cannot handle a stop signal. |
+| The planner confirms a timeout before the cell captures | Not built. It needs a stored field, and out of contact the cell must still decide alone. |
+| The cell continues the instance | Chosen. The instance was never killed before the commit, only suspended. No mode loses work, and the planner's restart case is gone. |
+
+The planner refuses an exit at a limit that the task no longer has, and the cell resumes the instance when it sees that record. Both ask `ledger.IsTimeoutRevoked`.
+After a restart of the agent there is no instance, and the timeout becomes a planned interruption. Three things had assumed that a timeout is final: the `EXITED` event, which
+is now `STOPPED` at the instance's removal; the files of `keep-on-failure`, which the next capture deletes; and a restore, which takes the stored result for the end unless a version follows it, so a checkpoint follows at once.
+
+The 10 of those seeds that still failed at 560e578f pass, and so do 5 more from 5,000,000.
+
+## The deadline has no margin
+
+A cell ended a job without a profile from 1 s before its deadline (`deadline-ends-job-early`), because the planner would otherwise fail it first, without its result.
+The planner now leaves the deadline to the cell, which waits for an extension until then. The audit allowed 3 s for this, and now allows only its clock tolerance.
