@@ -115,7 +115,7 @@ An independent tester compared `docs/guarantees.md` at a41727b4 and 560e578f. P1
 | A gap excuses `reserved_over_limit` and `late_publication` | The prescribed condition. The checker excuses only an injected gap of that cell, and never metered draw. |
 | A cell's division of power among leases is not committed | A wider exception, outside P1 to P5. The design's dispatch requires it, and a lease takes nothing from a reservation. |
 | A granted epoch commits once adopted, and the next epoch may commit a fenced job's result | As strong: only the current epoch commits. |
-| A silent platform delays results "for 15 minutes", and no longer "until it is fenced" | The same time by default. The text promises too much, since a planned gap does not count toward it. |
+| A silent platform delays results "for 15 minutes", and no longer "until it is fenced" | The same time by default. The text promised too much, and now says that a planned gap does not count. |
 | An interrupted array keeps its tasks | Stronger. That was so before, and a refused array now keeps none. |
 | Clocks, the agent's own power, `silent_slowdown` and the earliest start | Stronger. |
 
