@@ -27,22 +27,35 @@ type fullFleet struct {
 	fleet    scenario.Fleet
 	model    *scenario.LimitModel
 	sequence uint64
+	// follower has the leader's entries as events. It applies them when a benchmark calls its step.
+	follower *fixture
 }
 
-func newFullFleet(b *testing.B, platformCount int) *fullFleet {
+// newFullFleet gives each job stateBytes, and pins every tenth to a platform.
+func newFullFleet(b *testing.B, platformCount int, stateBytes int64) *fullFleet {
 	options := scenario.NewLongJobOptions()
 	options.Fleet.Platforms = platformCount
 	f := &fullFleet{fixture: newBenchmarkCore(b), fleet: options.Fleet, model: require.Value(scenario.NewLimitModel(options.Fleet)), sequence: 1}
+	f.follower = newBenchmarkCore(b)
+	f.log.onPropose = func(data []byte) {
+		f.follower.log.events = append(f.follower.log.events, f.follower.makeEntry(f.log.term, data))
+	}
 	f.agent = f.leadCells(f.fleet.CountCells())
 	f.executeCommands(f.makePublishCommand(1))
 	var commands []*ledgerpb.Command
 	for event := range require.Value(scenario.GenerateLongJobs(options)).Events {
 		if task, isSubmit := event.(*scenario.Submit); isSubmit {
-			commands = append(commands, convertSubmit(task))
+			command := convertSubmit(task)
+			spec := command.GetSubmit().Spec
+			if spec.StateBytes = stateBytes; len(commands)%10 == 0 {
+				spec.Platforms = []string{fmt.Sprint("p", len(commands)/10%platformCount)}
+			}
+			commands = append(commands, command)
 		}
 	}
 	for chunk := range slices.Chunk(commands, 128) {
 		f.executeCommands(chunk...)
+		f.follower.step()
 	}
 	return f
 }
@@ -68,6 +81,7 @@ func (f *fullFleet) makePublishCommand(powerFactor float64) *ledgerpb.Command {
 		}
 		telemetry := publication.Telemetry
 		telemetry.PowerLimit, telemetry.HeatLimit = publication.Forecast[0].Power, publication.Forecast[0].Heat
+		telemetry.BackplaneBytesPerSecond = 1.25e9
 		telemetry.SafetyPower, telemetry.SafetyHeat = scenario.ToMilliwatts(f.fleet.SafetyPowerWatts), scenario.ToMilliwatts(f.fleet.SafetyHeatWatts)
 		publications[index] = publication
 	}
@@ -124,7 +138,7 @@ func BenchmarkRampOfLongJobs(b *testing.B) {
 	for _, seconds := range []int{1, 20, 90, 300} {
 		b.Run(fmt.Sprintf("seconds=%d", seconds), func(b *testing.B) {
 			for b.Loop() {
-				f := newFullFleet(b, 10)
+				f := newFullFleet(b, 10, 0)
 				f.runUntil(f.log.now + 10_000)
 				before, rampStart, reservedShare := f.computeTotals(), f.log.now, 0.0
 				for step := 1; step <= seconds; step++ {
@@ -147,25 +161,48 @@ func BenchmarkRampOfLongJobs(b *testing.B) {
 	}
 }
 
-// BenchmarkCutOfLongJobs measures the serial CPU time of a 35% cut, which excludes the concurrent planning of its cells.
-// In a profile, it has the label phase=cut.
+// measureCoreTime returns the CPU time that run takes on the goroutine of f, and on its workers.
+func (f *fixture) measureCoreTime(label string, run func()) (serialTime, workerTime time.Duration) {
+	var waitTime time.Duration
+	f.runInBackground = func(run func()) {
+		waitTime += runOnAnotherThread(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			pprof.Do(context.Background(), pprof.Labels("phase", label+"-worker"), func(context.Context) { workerTime += measureThreadTime(run) })
+		})
+	}
+	runtime.GC()
+	pprof.Do(context.Background(), pprof.Labels("phase", label), func(context.Context) { serialTime = measureThreadTime(run) })
+	f.runInBackground = nil
+	return serialTime - waitTime, workerTime
+}
+
+// BenchmarkCutOfLongJobs measures the CPU time of a 35% cut: on the loop of the leader and of a follower, and on the workers of each.
+// In a profile, those have the labels phase=leader, follower, leader-worker and follower-worker.
 func BenchmarkCutOfLongJobs(b *testing.B) {
 	go gctune.Tune(b.Context())
 	for _, platformCount := range []int{40, 100, 400} {
-		b.Run(fmt.Sprintf("cells=%d", 16*platformCount), func(b *testing.B) {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			var totalTime, workerTime time.Duration
-			for b.Loop() {
-				f := newFullFleet(b, platformCount)
-				cut := f.makePublishCommand(scenario.EclipsePowerFactor)
-				f.runInBackground = func(run func()) { workerTime += runOnAnotherThread(run) }
-				runtime.GC()
-				pprof.Do(b.Context(), pprof.Labels("phase", "cut"), func(context.Context) {
-					totalTime += measureThreadTime(func() { f.executeCommands(cut) })
-				})
-			}
-			b.ReportMetric((totalTime-workerTime).Seconds()/float64(b.N), "leader-s/cut")
-		})
+		for _, stateBytes := range []int64{0, 2e9} {
+			b.Run(fmt.Sprintf("cells=%d/state=%dGB", 16*platformCount, stateBytes/1e9), func(b *testing.B) {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				totals := map[string]float64{}
+				for b.Loop() {
+					f := newFullFleet(b, platformCount, stateBytes)
+					cut, before := f.makePublishCommand(scenario.EclipsePowerFactor), f.computeTotals()
+					addTimes := func(replica *fixture, label string, run func()) {
+						serialTime, workerTime := replica.measureCoreTime(label, run)
+						totals[label+"-s/cut"] += serialTime.Seconds()
+						totals[label+"-worker-s/cut"] += workerTime.Seconds()
+					}
+					addTimes(f.fixture, "leader", func() { f.executeCommands(cut) })
+					addTimes(f.follower, "follower", f.follower.step)
+					totals["records/cut"] += f.computeTotals().revisionCount - before.revisionCount
+				}
+				for unit, total := range totals {
+					b.ReportMetric(total/float64(b.N), unit)
+				}
+			})
+		}
 	}
 }

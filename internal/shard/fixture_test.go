@@ -94,7 +94,7 @@ func makePublication(cellIndex int, sequence uint64, limit int64) *ledgerpb.Publ
 
 func makeRegistration(cellIndex int) *ledgerpb.Registration {
 	platform := fmt.Sprintf("p%d", cellIndex/16)
-	return &ledgerpb.Registration{Cell: fmt.Sprintf("%s-c%d", platform, cellIndex%16), Platform: platform, Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1}}
+	return &ledgerpb.Registration{Cell: fmt.Sprintf("%s-c%d", platform, cellIndex%16), Platform: platform, Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: 20e12}}
 }
 
 func makeSubmit(tenant, requestID string) *ledgerpb.Command {
