@@ -172,10 +172,16 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 	budget.Add(time, occupation.End, footprint)
 }
 
-// countTask adds task to the cell's totals, multiplied by sign, which is 1 or -1.
+// countTask adds task to the cell's timeline, samples and totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
-	c.changeCount++
 	AddReservations(&c.Timeline, task, c.Name, sign)
+	c.sampleJob(task, sign)
+	c.countTotals(task, sign)
+}
+
+// countTotals is the part of countTask that a PreparedChange lacks.
+func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
+	c.changeCount++
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
 		return
 	}
@@ -185,7 +191,6 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	c.leases.countTask(task, c.Name, sign)
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
-		c.sampleJob(task, sign)
 	}
 	if HasJobExited(task) {
 		c.endedCount += int(sign)
@@ -208,6 +213,7 @@ func (c *Cell) restoreTimeline(time int64) {
 		return
 	}
 	c.Timeline = timeline.New()
+	c.changeCount++
 	c.Timeline.SetLimits(ComputeCustomerLimits(c.Record))
 	for task := range c.Tasks() {
 		AddReservations(&c.Timeline, task, c.Name, 1)

@@ -122,11 +122,7 @@ func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction
 	change.Tasks = change.onlyTask[:0]
 	for _, task := range transaction.Tasks {
 		upgradeLifecycle(task)
-		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}
-		if !IsFinished(task) {
-			replacement.New = task
-		}
-		change.Tasks = append(change.Tasks, replacement)
+		change.Tasks = append(change.Tasks, pairTask(s.tasks.peek(task.Id), task))
 	}
 	change.Cells = pairRecords(transaction.Cells, func(record *ledgerpb.Cell) (*ledgerpb.Cell, bool) {
 		if cell := s.cells.Get(record.Name); cell != nil {
@@ -149,6 +145,13 @@ func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction
 	return change
 }
 
+func pairTask(old, task *ledgerpb.Task) Replacement[ledgerpb.Task] {
+	if IsFinished(task) {
+		task = nil
+	}
+	return Replacement[ledgerpb.Task]{old, task}
+}
+
 // pairRecords pairs each record with the one that it replaces.
 func pairRecords[R any](records []*R, lookUp func(*R) (old *R, isLive bool)) []Replacement[R] {
 	if len(records) == 0 {
@@ -166,10 +169,13 @@ func pairRecords[R any](records []*R, lookUp func(*R) (old *R, isLive bool)) []R
 }
 
 func (s *State) install(change *Change) {
+	preparedCell := s.installTimelines(change)
 	for _, cell := range change.Cells {
-		s.putCell(cell)
+		s.putCell(cell, preparedCell != nil)
 	}
-	s.replaceTasks(change)
+	for _, task := range change.Tasks {
+		s.replaceTask(task, preparedCell)
+	}
 	for _, object := range change.Objects {
 		s.replaceObject(object)
 	}
@@ -177,6 +183,7 @@ func (s *State) install(change *Change) {
 		if cell.New == nil && cell.Old != nil {
 			s.cells.Delete(cell.Old.Name)
 			s.sortedCells.Delete(cell.Old.Name)
+			s.storageChangeCount++
 		}
 	}
 	for _, quota := range change.Quotas {
@@ -201,23 +208,9 @@ func (s *State) install(change *Change) {
 	s.policy = cmp.Or(change.Policy.New, s.policy)
 }
 
-// minBatchedTasks is from how many tasks of one cell a single pass over its timeline is faster than one for each.
-const minBatchedTasks = 16
-
-func (s *State) replaceTasks(change *Change) {
-	if len(change.Tasks) >= minBatchedTasks && len(change.Cells) == 1 && change.Cells[0].New != nil {
-		budget := &s.cells.Get(change.Cells[0].New.Name).Timeline
-		budget.BeginBatch(&s.batchedGrants)
-		defer budget.EndBatch()
-	}
-	for _, task := range change.Tasks {
-		s.replaceTask(task)
-	}
-}
-
 // putCell installs a cell's new record. install removes a deleted cell later,
-// after the tasks and objects that named it.
-func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
+// after the tasks and objects that named it. With isPrepared, the timeline already has the new limits.
+func (s *State) putCell(replacement Replacement[ledgerpb.Cell], isPrepared bool) {
 	s.countDurableCell(replacement.Old, -1)
 	s.countDurableCell(replacement.New, 1)
 	record := replacement.New
@@ -229,13 +222,16 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 		cell = &Cell{Name: strings.Clone(record.Name), Timeline: timeline.New(), state: s}
 		s.cells.Put(cell.Name, cell)
 		s.sortedCells.Set(record.Name, cell)
+		s.storageChangeCount++
 	}
 	cell.changeCount++
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
 		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {
 		cell.capacity = GetCapacity(record)
-		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
+		if !isPrepared {
+			cell.Timeline.SetLimits(ComputeCustomerLimits(record))
+		}
 	}
 }
 
@@ -250,19 +246,33 @@ func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {
 	}
 }
 
-func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
+// replaceTask installs a task's new record. preparedCell, which may be nil, already has its timeline and samples, and all cells their storage.
+func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], preparedCell *Cell) {
 	old, task := replacement.Old, replacement.New
+	countTask := func(cell *Cell, record *ledgerpb.Task, sign int64) {
+		if cell == preparedCell {
+			cell.countTotals(record, sign)
+		} else {
+			cell.countTask(record, sign)
+		}
+	}
 	s.visitTaskCells(old, func(cell *Cell) {
-		cell.countTask(old, -1)
-		if name := cell.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
+		countTask(cell, old, -1)
+		if !isOnCell(task, cell.Name) {
 			cell.taskIDs.Remove(old.Id)
 		}
 	})
 	s.visitTaskCells(task, func(cell *Cell) {
-		cell.countTask(task, 1)
-		cell.taskIDs.Add(task.Id)
+		countTask(cell, task, 1)
+		if !isOnCell(old, cell.Name) {
+			cell.taskIDs.Add(task.Id)
+		}
 	})
-	s.replaceTaskStorage(old, task)
+	if preparedCell == nil {
+		s.replaceTaskStorage(old, task)
+	} else if hasStorage(old, task) {
+		s.indexStorageReservations(old, task)
+	}
 	s.replaceTaskQuota(old, task)
 	switch {
 	case task != nil:
@@ -272,8 +282,14 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 	}
 }
 
+// isOnCell reports whether the named cell is the cell or the move target of task, which may be nil.
+func isOnCell(task *ledgerpb.Task, cellName string) bool {
+	return task.GetCell() == cellName || task.GetMove().GetTarget() == cellName
+}
+
 func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 	old, object := replacement.Old, replacement.New
+	s.storageChangeCount++
 	s.replaceObjectStorage(old, object)
 	s.replaceObjectQuota(old, object)
 	for _, replica := range old.GetReplicas() {
@@ -315,16 +331,23 @@ func (s *State) visitTaskCells(task *ledgerpb.Task, visit func(*Cell)) {
 // visitBudgetedCells calls visit, possibly repeatedly, for each existing cell
 // whose limits or reservations the change replaces.
 func (s *State) visitBudgetedCells(change *Change, visit func(*Cell)) {
-	visitExisting := func(cell *Cell) {
-		if cell != nil {
+	var lastName string
+	visitExisting := func(name string) {
+		if name == "" || name == lastName {
+			return
+		}
+		lastName = name
+		if cell := s.cells.Get(name); cell != nil {
 			visit(cell)
 		}
 	}
 	for _, cell := range change.Cells {
-		visitExisting(s.cells.Get(cmp.Or(cell.New, cell.Old).GetName()))
+		visitExisting(cmp.Or(cell.New, cell.Old).GetName())
 	}
 	for _, task := range change.Tasks {
-		s.visitTaskCells(task.Old, visitExisting)
-		s.visitTaskCells(task.New, visitExisting)
+		visitExisting(task.Old.GetCell())
+		visitExisting(task.Old.GetMove().GetTarget())
+		visitExisting(task.New.GetCell())
+		visitExisting(task.New.GetMove().GetTarget())
 	}
 }

@@ -197,13 +197,26 @@ func DecodeExcept(message interface{ UnmarshalVT([]byte) error }, encoded []byte
 // DecodeTransaction decodes a transaction that is about to be applied, with few
 // allocations. It appends the unfinished tasks to liveTasks, for Compact. Call RestoreSpecs before Apply.
 func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*ledgerpb.Transaction, []EncodedTask, error) {
-	transaction := s.NewTransaction()
+	return decodeTransaction(s.NewTransaction(), encoded, liveTasks, func(mayHaveLargeSpec bool) *taskParts {
+		// A task with a large spec stays decoded, and would keep the replaced records of its block, with their specs.
+		return s.tasks.parts.Allocate(mayHaveLargeSpec || s.KeepsTasksDecoded())
+	})
+}
+
+// DecodeCut is DecodeTransaction for a transaction that may be a cut, for which it also fills prepared. It only reads the state.
+func (s *State) DecodeCut(encoded []byte, prepared *PreparedChange) (*ledgerpb.Transaction, []EncodedTask, error) {
+	transaction, liveTasks, err := decodeTransaction(&ledgerpb.Transaction{}, encoded, nil, func(bool) *taskParts { return &taskParts{} })
+	if err == nil {
+		s.prepareTransaction(transaction, prepared)
+	}
+	return transaction, liveTasks, err
+}
+
+func decodeTransaction(transaction *ledgerpb.Transaction, encoded []byte, liveTasks []EncodedTask, allocate func(mayHaveLargeSpec bool) *taskParts) (*ledgerpb.Transaction, []EncodedTask, error) {
 	encodedTasks, err := DecodeExcept(transaction, encoded, TransactionTasksField, make([][]byte, 0, 1))
 	for _, encodedTask := range encodedTasks {
 		hasSpec := HasSpec(encodedTask)
-		// A task with a large spec stays decoded, and would keep the replaced records of its block, with their specs.
-		mayHaveLargeSpec := len(encodedTask) > MaxInlineSpecBytes || !hasSpec
-		task, err := s.tasks.parts.Allocate(mayHaveLargeSpec || s.KeepsTasksDecoded()).decodeTask(encodedTask)
+		task, err := allocate(len(encodedTask) > MaxInlineSpecBytes || !hasSpec).decodeTask(encodedTask)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -152,8 +153,13 @@ func (s *State) hasCell(transaction *ledgerpb.Transaction, name string) bool {
 	return s.cells.Get(name) != nil
 }
 
-func hasDuplicate[R any, K comparable](records []R, getKey func(R) K) bool {
-	if len(records) < 2 {
+func hasDuplicate[R any, K cmp.Ordered](records []R, getKey func(R) K) bool {
+	// A cut lists its tasks in ascending order.
+	ascendingCount := 1
+	for ascendingCount < len(records) && getKey(records[ascendingCount-1]) < getKey(records[ascendingCount]) {
+		ascendingCount++
+	}
+	if ascendingCount >= len(records) {
 		return false
 	}
 	seen := make(map[K]struct{}, len(records))

@@ -53,9 +53,9 @@ func (c *Cell) findJobSample(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(c.jobSamples, id, func(sample jobSample, id uint64) int { return cmp.Compare(sample.id, id) })
 }
 
-// sampleJob adds the sample of task, which has an instance on the cell, or removes it if sign is negative.
+// sampleJob adds the sample of task if that has an instance on the cell, or removes it if sign is negative.
 func (c *Cell) sampleJob(task *ledgerpb.Task, sign int64) {
-	if task.Spec.GetDuration() < minSampledDuration {
+	if !IsStarted(task) || task.Cell != c.Name || task.Spec.GetDuration() < minSampledDuration {
 		return
 	}
 	if index, _ := c.findJobSample(task.Id); sign < 0 {

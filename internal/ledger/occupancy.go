@@ -149,27 +149,59 @@ func (c *Cell) StorageReservations() iter.Seq[*ledgerpb.Task] {
 // StorageReservationCount returns the number of tasks that StorageReservations yields.
 func (c *Cell) StorageReservationCount() int { return len(c.storageTaskIDs) }
 
+// storageChange adds byteCount, which may be negative, to the storage on the timeline of cell over [start, end).
+type storageChange struct {
+	cell                  *Cell
+	start, end, byteCount int64
+}
+
 // replaceTaskStorage updates the storage that depends on the record of a task. old or task may be nil.
 func (s *State) replaceTaskStorage(old, task *ledgerpb.Task) {
-	record := cmp.Or(task, old)
-	if record.GetSpec() == nil || !NeedsObject(record.Spec) {
+	if !hasStorage(old, task) {
 		return
+	}
+	for _, change := range s.appendStorageChanges(make([]storageChange, 0, 3*RequiredCopies), old, task) {
+		change.cell.Timeline.Add(change.start, change.end, timeline.NewLoad(timeline.Storage, change.byteCount))
+	}
+	s.indexStorageReservations(old, task)
+}
+
+func hasStorage(old, task *ledgerpb.Task) bool {
+	spec := cmp.Or(task, old).GetSpec()
+	return spec != nil && NeedsObject(spec)
+}
+
+// appendStorageChanges appends what replaceTaskStorage changes in timelines, for records with hasStorage. It only reads the state.
+func (s *State) appendStorageChanges(changes []storageChange, old, task *ledgerpb.Task) []storageChange {
+	appendReservation := func(cell *Cell, record *ledgerpb.Task, sign int64) {
+		grant := GetStorageReservation(record)
+		changes = append(changes, storageChange{cell, grant.Start, grant.End, sign * grant.Load.Get(timeline.Storage)})
 	}
 	for cell := range s.listStorageCells(old) {
 		if cell.storageTaskIDs.Contains(old.Id) {
-			cell.storageTaskIDs.Remove(old.Id)
-			cell.Timeline.RemoveGrant(GetStorageReservation(old))
+			appendReservation(cell, old, -1)
 		}
 	}
 	for cell := range s.listStorageCells(task) {
-		cell.storageTaskIDs.Add(task.Id)
-		cell.Timeline.AddGrant(GetStorageReservation(task))
+		appendReservation(cell, task, 1)
 	}
-	object, oldEnd, end := s.objects[record.Id], GetStorageEnd(old), GetStorageEnd(task)
+	object, start, end, sign := s.objects[cmp.Or(task, old).Id], GetStorageEnd(old), GetStorageEnd(task), int64(1)
+	if end < start {
+		start, end, sign = end, start, -1
+	}
 	for _, replica := range object.GetReplicas() {
-		budget, storage := &s.cells.Get(replica.Cell).Timeline, timeline.NewLoad(timeline.Storage, object.ReservedBytes)
-		budget.Add(oldEnd, end, storage)
-		budget.Remove(end, oldEnd, storage)
+		changes = append(changes, storageChange{s.cells.Get(replica.Cell), start, end, sign * object.ReservedBytes})
+	}
+	return changes
+}
+
+// indexStorageReservations updates the storageTaskIDs of cells, for records with hasStorage.
+func (s *State) indexStorageReservations(old, task *ledgerpb.Task) {
+	for cell := range s.listStorageCells(old) {
+		cell.storageTaskIDs.Remove(old.Id)
+	}
+	for cell := range s.listStorageCells(task) {
+		cell.storageTaskIDs.Add(task.Id)
 	}
 }
 

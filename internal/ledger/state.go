@@ -20,7 +20,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // State is the live records of a shard. It is not safe for concurrent use.
@@ -51,8 +50,11 @@ type State struct {
 
 	changes      arena.Arena[Change]
 	transactions arena.Arena[transactionBlock]
-	// batchedGrants is the buffer of the timeline's batch in replaceTasks.
-	batchedGrants []timeline.Grant
+	// prepared is the argument of the RunWithPrepared in progress, or nil. install uses unprepared if that does not match its change.
+	prepared   *PreparedChange
+	unprepared PreparedChange
+	// storageChangeCount rises whenever an object is replaced, or a cell is added or deleted.
+	storageChangeCount uint64
 	// isReadOnly is set during RunReadOnly.
 	isReadOnly bool
 

@@ -4,29 +4,44 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// RunWithDecodedTasks calls run while the cache holds tasks, which are the present records of live tasks, so that run decodes none of them again.
-func (s *State) RunWithDecodedTasks(tasks []*ledgerpb.Task, run func()) {
-	cachedIDs := make([]uint64, 0, len(tasks))
-	for chunk := range slices.Chunk(tasks, PrefetchCount) {
+// appendPeeked appends the result of peek for each of ids, which are live. Their cache misses overlap.
+func (t *taskTable) appendPeeked(tasks []*ledgerpb.Task, ids []uint64) []*ledgerpb.Task {
+	for chunk := range slices.Chunk(ids, PrefetchCount) {
 		hashes := make([]uint64, 0, PrefetchCount)
-		for _, task := range chunk {
-			hashes = append(hashes, hashindex.HashNumber(task.Id))
+		for _, id := range chunk {
+			hashes = append(hashes, hashindex.HashNumber(id))
 		}
-		s.tasks.byID.Prefetch(hashes)
-		for _, task := range chunk {
-			if entry := s.tasks.findEntry(task.Id); entry.decoded == nil {
-				entry.decoded, cachedIDs = task, append(cachedIDs, task.Id)
-				s.tasks.decodedCount++
-			}
+		t.byID.Prefetch(hashes)
+		for _, id := range chunk {
+			prefetch.String(t.findEntry(id).encoded)
+		}
+		for _, id := range chunk {
+			tasks = append(tasks, t.peek(id))
 		}
 	}
+	return tasks
+}
+
+// runWithDecoded calls run while the cache holds tasks, which are the present records of live tasks, so that run decodes none of them again.
+func (t *taskTable) runWithDecoded(tasks []*ledgerpb.Task, run func()) {
+	cachedIDs := make([]uint64, 0, 4*PrefetchCount)
+	for _, task := range tasks {
+		prefetch.Struct(&task.Id)
+	}
+	visitWithPrefetch(&t.byID, tasks, func(task *ledgerpb.Task) uint64 { return hashindex.HashNumber(task.Id) }, func(index int, hash uint64) {
+		if entry := t.byID.Find(hash, nil); entry.decoded == nil {
+			entry.decoded, cachedIDs = tasks[index], append(cachedIDs, tasks[index].Id)
+			t.decodedCount++
+		}
+	})
 	run()
 	for _, id := range cachedIDs {
-		if entry := s.tasks.findEntry(id); entry != nil {
-			s.tasks.evictEntry(entry)
+		if entry := t.findEntry(id); entry != nil {
+			t.evictEntry(entry)
 		}
 	}
 }

@@ -16,8 +16,8 @@ type PreparedCut struct {
 	changeCount uint64
 
 	record    *ledgerpb.Cell
-	oldTasks  []*ledgerpb.Task
 	revisions []*ledgerpb.Task
+	change    ledger.PreparedChange
 	host      cutHost
 	plan      preemption.Plan
 }
@@ -57,8 +57,8 @@ func (c *PreparedCut) isResultOf(now int64, publication *ledgerpb.Publication, c
 }
 
 func (c *PreparedCut) releaseRecords() {
-	clear(c.oldTasks)
-	c.publication, c.record, c.oldTasks, c.revisions = nil, nil, c.oldTasks[:0], nil
+	c.change.Clear()
+	c.publication, c.record, c.revisions = nil, nil, nil
 }
 
 // planShedding fills cut with record, the next record of cell, and with the shedding that its limits force. cell is nil if it is new.
@@ -72,12 +72,13 @@ func (p *Planner) planShedding(now int64, cell *cellEntry, record *ledgerpb.Cell
 	if cell.Timeline.FitsLimits(limits, now) {
 		return
 	}
-	for task := range p.state.PeekCellTasks(cell.Cell) {
-		cut.oldTasks = append(cut.oldTasks, task)
-	}
-	cut.plan.Reset(&cut.host, now, cell.Cell, cut.oldTasks)
+	cut.plan.Reset(&cut.host, now, cell.Cell, p.state.DecodeCellTasks(cell.Cell, &cut.change))
 	cut.plan.ShedToLimits(limits)
 	cut.revisions = cut.plan.ListRevisions()
+	for _, task := range cut.revisions {
+		task.Phase = ledger.ComputePhase(task) // As in completeTransaction, which would otherwise outdate the preparation.
+	}
+	p.state.PrepareCut(record, cut.revisions, &cut.change)
 }
 
 // commitCut commits the record and the revisions of cut in one transaction.
@@ -85,6 +86,16 @@ func (p *Planner) commitCut(now int64, cut *PreparedCut) (err error) {
 	transaction := p.committer.NewTransaction(now, cut.revisions...)
 	transaction.Cells = []*ledgerpb.Cell{cut.record}
 	p.committer.AddCost(cut.host.cost)
-	p.state.RunWithDecodedTasks(cut.oldTasks, func() { err = p.committer.Commit(transaction) })
+	p.RunWithPrepared(transaction, &cut.change, func() { err = p.committer.Commit(transaction) })
 	return err
+}
+
+// RunWithPrepared is that of the ledger, and first loads what applying and observing transaction will read.
+func (p *Planner) RunWithPrepared(transaction *ledgerpb.Transaction, change *ledger.PreparedChange, run func()) {
+	keys := &p.scratch.prefetchKeys
+	keys.Reset()
+	change.Prefetch(keys)
+	p.PrefetchIndexes(keys)
+	p.margins.Prefetch(transaction.Tasks)
+	p.state.RunWithPrepared(change, run)
 }

@@ -184,7 +184,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	entry.trend.ObserveCell(now, old, record)
 	estimates.ReplaceSupplyLimits(old, record, f.all.plan.supply, entry.platform.plan.supply)
 	if entry.isSchedulable && !entry.isCordoned {
-		f.countLimit(entry, cell.Timeline.At(now).Limit)
+		f.countLimit(entry, cell.Timeline.GetLimit(now))
 	}
 	f.markChanged(entry)
 }
@@ -318,8 +318,8 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 		cell.platform.byFreeLoad.Remove(cell)
 		return
 	}
-	f.countLimit(cell, cell.Timeline.At(now).Limit)
-	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.trend.PredictRamp(now, estimates.RampLookahead))
+	f.countLimit(cell, cell.Timeline.GetLimit(now))
+	free := cell.Timeline.MinimumFreeDraw(now, now+freeWindow).Minus(cell.trend.PredictRamp(now, estimates.RampLookahead))
 	key := min(free.Power, free.Heat)
 	if vacancy := cell.GetVacancy(); vacancy.Get(timeline.Slots) <= 0 {
 		key = 0

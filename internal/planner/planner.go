@@ -89,7 +89,7 @@ type scratch struct {
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: estimates.NewMargins()}
+	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog()}
 	p.committer = commit.NewCommitter(state, p.completeTransaction, p.Observe)
 	p.replicas = replication.NewManager(state, p.committer, p)
 	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -127,18 +128,53 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	return changes, nil
 }
 
-// applyTransactions applies a chunk of encoded transactions, and appends their changes to changes.
-func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []*ledger.Change, err error) {
-	transactions, liveTasks := make([]*ledgerpb.Transaction, len(chunk), ledger.PrefetchCount), make([]ledger.EncodedTask, 0, ledger.PrefetchCount)
+// minConcurrentDecodingBytes is the size from which a transaction, usually a cut, is decoded and prepared on another goroutine.
+const minConcurrentDecodingBytes = 3 << 10
+
+// decodeTransactions returns the transactions of chunk, and their tasks for Compact. It fills preparedChanges for the large ones.
+func (c *Core) decodeTransactions(chunk [][]byte, transactions []*ledgerpb.Transaction, liveTasks []ledger.EncodedTask) (_ []ledger.EncodedTask, err error) {
+	type largeTransaction struct {
+		index       int
+		transaction *ledgerpb.Transaction
+		liveTasks   []ledger.EncodedTask
+		err         error
+	}
+	var largeTransactions []*largeTransaction
 	for index, encoded := range chunk {
-		if transactions[index], liveTasks, err = c.state.DecodeTransaction(encoded, liveTasks); err != nil {
+		if len(encoded) >= minConcurrentDecodingBytes {
+			largeTransactions = append(largeTransactions, &largeTransaction{index: index})
+		} else if transactions[index], liveTasks, err = c.state.DecodeTransaction(encoded, liveTasks); err != nil {
 			return nil, err
 		}
+	}
+	if len(largeTransactions) == 0 {
+		return liveTasks, nil
+	}
+	runInParallel(c.runInBackground, largeTransactions, func(large *largeTransaction) {
+		large.transaction, large.liveTasks, large.err = c.state.DecodeCut(chunk[large.index], &c.preparedChanges[large.index])
+	})
+	for _, large := range largeTransactions {
+		transactions[large.index], liveTasks, err = large.transaction, append(liveTasks, large.liveTasks...), cmp.Or(err, large.err)
+	}
+	return liveTasks, err
+}
+
+// applyTransactions applies a chunk of encoded transactions, and appends their changes to changes.
+func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) ([]*ledger.Change, error) {
+	transactions := make([]*ledgerpb.Transaction, len(chunk), ledger.PrefetchCount)
+	liveTasks, err := c.decodeTransactions(chunk, transactions, make([]ledger.EncodedTask, 0, ledger.PrefetchCount))
+	if err != nil {
+		return nil, err
 	}
 	c.prefetchTransactions(transactions)
 	for index, transaction := range transactions {
 		c.state.RestoreSpecs(transaction)
-		change, err := c.state.ApplyCommitted(transaction)
+		var change *ledger.Change
+		if len(chunk[index]) >= minConcurrentDecodingBytes {
+			c.planner.RunWithPrepared(transaction, &c.preparedChanges[index], func() { change, err = c.state.ApplyCommitted(transaction) })
+		} else {
+			change, err = c.state.ApplyCommitted(transaction)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -114,7 +114,7 @@ func (c *Core) tickPlanner() {
 		return
 	}
 	now := c.getTime()
-	if c.queues[classTenant].computeWaitTime(now) >= minBacklogTime {
+	if c.cutStartTime != 0 || c.queues[classTenant].computeWaitTime(now) >= minBacklogTime {
 		c.planner.PostponeOptionalWork(now)
 	}
 	if now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasCapacity(classReport) {

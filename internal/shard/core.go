@@ -96,10 +96,12 @@ type Core struct {
 	queues       [classCount]commandQueue
 	publications publicationQueue
 	preparedCuts [maxPreparedCuts]planner.PreparedCut
-	finished     finishedTasks
-	pipeline     pipeline
-	reads        readQueue
-	publisher    *publisher
+	// preparedChanges is parallel to the chunk of transactions that a follower applies.
+	preparedChanges [ledger.PrefetchCount]ledger.PreparedChange
+	finished        finishedTasks
+	pipeline        pipeline
+	reads           readQueue
+	publisher       *publisher
 	// cellSessions holds the session in which each cell last registered.
 	cellSessions map[string]*Session
 

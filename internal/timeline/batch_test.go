@@ -21,7 +21,7 @@ func TestBatchEqualsSingleAdditions(t *testing.T) {
 		expected.Trim(random.Int64N(20))
 		actual := expected.Clone()
 		actual.BeginBatch(new([]Grant))
-		for range random.IntN(40) {
+		for range random.IntN(3*stackGrantCount) >> random.IntN(8) {
 			grant := drawGrant()
 			expected.AddGrant(grant)
 			actual.AddGrant(grant)

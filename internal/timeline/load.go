@@ -33,6 +33,25 @@ func (r Resource) String() string {
 // Footprint holds the resources that a job occupies while it is suspended too, and releases only when it leaves the cell.
 type Footprint [FootprintCount]int64
 
+// The methods below name each resource, because the compiler unrolls no loop. This fails to compile if Footprint gets another.
+var _ [4]int64 = Footprint{}
+
+func (f *Footprint) add(other *Footprint) {
+	f[Memory] += other[Memory]
+	f[Storage] += other[Storage]
+	f[Slots] += other[Slots]
+	f[Devices] += other[Devices]
+}
+
+func (f *Footprint) subtract(other *Footprint) {
+	f[Memory] -= other[Memory]
+	f[Storage] -= other[Storage]
+	f[Slots] -= other[Slots]
+	f[Devices] -= other[Devices]
+}
+
+func (f *Footprint) isZero() bool { return f[Memory]|f[Storage]|f[Slots]|f[Devices] == 0 }
+
 // ToLoad returns a load of f without power and heat.
 func (f Footprint) ToLoad() Load { return Load{footprint: f} }
 
@@ -80,29 +99,27 @@ func (l Load) Plus(other Load) Load {
 func (l *Load) add(other *Load) {
 	l.Power += other.Power
 	l.Heat += other.Heat
-	for resource := range l.footprint {
-		l.footprint[resource] += other.footprint[resource]
-	}
+	l.footprint.add(&other.footprint)
 }
+
+func (l *Load) subtract(other *Load) {
+	l.Power -= other.Power
+	l.Heat -= other.Heat
+	l.footprint.subtract(&other.footprint)
+}
+
+func (l *Load) isZero() bool { return l.Power|l.Heat == 0 && l.footprint.isZero() }
 
 // Minus returns the difference of l and other.
 func (l Load) Minus(other Load) Load {
-	l.Power -= other.Power
-	l.Heat -= other.Heat
-	for resource := range l.footprint {
-		l.footprint[resource] -= other.footprint[resource]
-	}
+	l.subtract(&other)
 	return l
 }
 
 // Times returns l multiplied by factor.
 func (l Load) Times(factor int64) Load {
-	l.Power *= factor
-	l.Heat *= factor
-	for resource := range l.footprint {
-		l.footprint[resource] *= factor
-	}
-	return l
+	f := &l.footprint
+	return Load{l.Power * factor, l.Heat * factor, Footprint{f[Memory] * factor, f[Storage] * factor, f[Slots] * factor, f[Devices] * factor}}
 }
 
 // DividedBy returns l divided by divisor, rounded toward zero.

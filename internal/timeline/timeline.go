@@ -45,6 +45,10 @@ type Timeline struct {
 	mayBeOvercommitted bool
 	// batch is nil unless it holds the reservations that wait for EndBatch.
 	batch *[]Grant
+	// deferred holds the calls of DeferStorage that steps lacks.
+	deferred []storageGrant
+	// changeCount rises with each change of steps but Trim.
+	changeCount uint64
 }
 
 // New returns a timeline with zero limits and no reservations.
@@ -64,10 +68,13 @@ func (t *Timeline) store(steps []Step) {
 	copy(t.steps, steps)
 }
 
-// CopyFrom makes t a copy of other from the time from on, reusing the storage of t.
+// CopyFrom makes t a copy of other from the time from on, reusing the storage of t. It only reads other.
 func (t *Timeline) CopyFrom(other *Timeline, from int64) {
-	t.store(other.Steps(from))
-	t.steps[0].Start, t.mayBeOvercommitted = max(t.steps[0].Start, from), other.mayBeOvercommitted
+	t.store(other.steps[other.findStep(from):])
+	t.steps[0].Start, t.mayBeOvercommitted, t.deferred = max(t.steps[0].Start, from), other.mayBeOvercommitted, nil
+	if other.deferred != nil {
+		t.mergeStorage(other.deferred)
+	}
 }
 
 // Clone returns an independent copy.
@@ -79,7 +86,12 @@ func (t *Timeline) Clone() Timeline {
 
 // Steps returns the steps from the one that contains the time from. The slice
 // is read-only, and valid until the timeline changes.
-func (t *Timeline) Steps(from int64) []Step { return t.steps[t.findStep(from):] }
+func (t *Timeline) Steps(from int64) []Step {
+	if t.deferred != nil {
+		t.applyDeferred()
+	}
+	return t.steps[t.findStep(from):]
+}
 
 // Prefetch loads the first stepCount steps into the processor's caches.
 func (t *Timeline) Prefetch(stepCount int) {
@@ -87,18 +99,22 @@ func (t *Timeline) Prefetch(stepCount int) {
 }
 
 // At returns the step that contains time.
-func (t *Timeline) At(time int64) Step { return t.steps[t.findStep(time)] }
+func (t *Timeline) At(time int64) Step { return t.Steps(time)[0] }
+
+// GetLimit returns the limit at time.
+func (t *Timeline) GetLimit(time int64) Load { return t.steps[t.findStep(time)].Limit }
 
 // Add reserves load over [start, end).
 func (t *Timeline) Add(start, end int64, load Load) {
 	start = max(start, t.steps[0].Start)
-	if start >= end || load == (Load{}) {
+	if start >= end || load.isZero() {
 		return
 	}
 	if t.batch != nil {
 		*t.batch = append(*t.batch, Grant{start, end, load})
 		return
 	}
+	t.changeCount++
 	first := t.splitAt(start)
 	// Scanning to the end touches only steps that change. A search would miss the cache on others.
 	last := first + 1
@@ -113,8 +129,14 @@ func (t *Timeline) Add(start, end int64, load Load) {
 	steps, minFree := t.steps[first:last], int64(0)
 	for index := range steps {
 		step := &steps[index]
-		step.Reserved.add(&load)
+		step.Reserved.Power += load.Power
+		step.Reserved.Heat += load.Heat
 		minFree = min(minFree, step.Limit.Power-step.Reserved.Power, step.Limit.Heat-step.Reserved.Heat)
+	}
+	if !load.footprint.isZero() {
+		for index := range steps {
+			steps[index].Reserved.footprint.add(&load.footprint)
+		}
 	}
 	t.mayBeOvercommitted = t.mayBeOvercommitted || minFree < 0
 	t.mergeWithPrevious(last)
@@ -134,6 +156,7 @@ func (t *Timeline) SetLimits(limits []Limit) {
 	}
 	steps, count := t.steps, 0
 	t.mayBeOvercommitted = false
+	t.changeCount++
 	for index := range steps {
 		step := &steps[index]
 		limits = skipLimits(limits, step.Start)
@@ -149,9 +172,9 @@ func (t *Timeline) SetLimits(limits []Limit) {
 	t.steps = steps[:count]
 }
 
-// FitsLimits reports whether SetLimits would leave no overcommit from the time from on.
+// FitsLimits reports whether SetLimits would leave no overcommit from the time from on. It only reads t.
 func (t *Timeline) FitsLimits(limits []Limit, from int64) bool {
-	steps := t.Steps(from)
+	steps := t.steps[t.findStep(from):]
 	for index := range steps {
 		step := &steps[index]
 		limits = skipLimits(limits, max(from, step.Start))
@@ -218,6 +241,16 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 		}
 	}
 	return free
+}
+
+// MinimumFreeDraw is MinimumFree for power and heat alone.
+func (t *Timeline) MinimumFreeDraw(start, end int64) Load {
+	steps, power, heat := t.steps[t.findStep(start):], int64(Forever), int64(Forever)
+	for index := 0; index == 0 || index < len(steps) && steps[index].Start < end; index++ {
+		limit, reserved := &steps[index].Limit, &steps[index].Reserved
+		power, heat = min(power, limit.Power-reserved.Power), min(heat, limit.Heat-reserved.Heat)
+	}
+	return Load{Power: power, Heat: heat}
 }
 
 // FindShortfall returns the first shortfall of grant in the free load of its interval, and when that begins.
@@ -320,6 +353,6 @@ func (t *Timeline) mergeWithPrevious(index int) {
 }
 
 func haveEqualLoads(a, b *Step) bool {
-	// Most adjacent steps differ in power, and comparing that takes no call.
-	return a.Reserved.Power == b.Reserved.Power && a.Reserved == b.Reserved && a.Limit == b.Limit
+	// Most adjacent steps differ in power or storage, and comparing those takes no call.
+	return a.Reserved.Power == b.Reserved.Power && a.Reserved.footprint[Storage] == b.Reserved.footprint[Storage] && a.Reserved == b.Reserved && a.Limit == b.Limit
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -41,21 +42,36 @@ var (
 // queueing no earlier observation shows. The finish margin therefore grows with
 // their number. Mainly tasks of at least the same size count: the many small
 // ones finish first, and the few large ones, whose margin costs the most, last.
+//
+// The zero Margins has observed nothing.
 type Margins struct {
 	// The delays are indexed by GetDataClass.
 	startDelays, exitDelays [2]delayEstimate
-	// exitBatchSizes counts the contended tasks by size class.
-	exitBatchSizes map[exitBatchKey]*[SizeClassCount]int32
+	// exitBatchSizes counts the contended tasks by size class, under hashExitBatch.
+	exitBatchSizes hashindex.Table[exitBatch]
 }
 
-// NewMargins returns margins that have observed nothing.
-func NewMargins() Margins { return Margins{exitBatchSizes: map[exitBatchKey]*[SizeClassCount]int32{}} }
+type exitBatch struct {
+	hash   uint64
+	counts [SizeClassCount]int32
+}
 
-// exitBatchKey packs a deadline's second and a data class, because a map hashes an integer fastest.
-type exitBatchKey int64
+// hashExitBatch returns a hash that only a deadline's second and a data class have.
+func hashExitBatch(spec *ledgerpb.Spec, dataClass int) uint64 {
+	return hashindex.HashNumber(uint64(spec.Deadline/1000*2 + int64(dataClass)))
+}
 
-func makeExitBatchKey(spec *ledgerpb.Spec, dataClass int) exitBatchKey {
-	return exitBatchKey(spec.Deadline/1000*2 + int64(dataClass))
+// Prefetch loads what ReplaceTask reads for each of tasks.
+func (m *Margins) Prefetch(tasks []*ledgerpb.Task) {
+	for chunk := range slices.Chunk(tasks, ledger.PrefetchCount) {
+		hashes := make([]uint64, 0, ledger.PrefetchCount)
+		for _, task := range chunk {
+			if task.Spec != nil {
+				hashes = append(hashes, hashExitBatch(task.Spec, lifecycle.GetDataClass(task.Spec)))
+			}
+		}
+		m.exitBatchSizes.Prefetch(hashes)
+	}
 }
 
 // delayEstimate follows the 90th percentile of a delay, in microseconds. A sample
@@ -96,15 +112,15 @@ func (m *Margins) ReplaceTask(old, task *ledgerpb.Task) {
 }
 
 func (m *Margins) countTask(spec *ledgerpb.Spec, sign int32) {
-	key := makeExitBatchKey(spec, lifecycle.GetDataClass(spec))
-	counts := m.exitBatchSizes[key]
-	if counts == nil {
-		counts = new([SizeClassCount]int32)
-		m.exitBatchSizes[key] = counts
+	hash := hashExitBatch(spec, lifecycle.GetDataClass(spec))
+	batch := m.exitBatchSizes.Find(hash, nil)
+	if batch == nil {
+		m.exitBatchSizes.Insert(hash, exitBatch{hash: hash})
+		batch = m.exitBatchSizes.Find(hash, nil)
 	}
-	counts[GetSizeClass(spec.Power)] += sign
-	if *counts == [SizeClassCount]int32{} {
-		delete(m.exitBatchSizes, key)
+	batch.counts[GetSizeClass(spec.Power)] += sign
+	if batch.counts == [SizeClassCount]int32{} {
+		m.exitBatchSizes.Delete(hash, nil)
 	}
 }
 
@@ -148,12 +164,12 @@ func (m *Margins) ComputeFinishMargin(task *ledgerpb.Task) int64 {
 
 // countExitBatch returns how many exits of the data class may queue ahead of that of a job with spec.
 func (m *Margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize int64) {
-	counts := m.exitBatchSizes[makeExitBatchKey(spec, dataClass)]
-	if counts == nil {
+	batch := m.exitBatchSizes.Find(hashExitBatch(spec, dataClass), nil)
+	if batch == nil {
 		return 0
 	}
 	ownSize := GetSizeClass(spec.Power)
-	for size, count := range counts {
+	for size, count := range &batch.counts {
 		if size < ownSize {
 			count /= smallerTaskDivisor
 		}
@@ -170,8 +186,10 @@ func ComputeInitialSlack(task *ledgerpb.Task) int64 {
 
 // DescribeExitBatches returns the part of m that follows from the ledger alone, and so is equal on all replicas.
 func (m *Margins) DescribeExitBatches() (lines []string) {
-	for key, counts := range m.exitBatchSizes {
-		lines = append(lines, fmt.Sprint("exit batch ", key, *counts))
+	for partitionIndex := range hashindex.PartitionCount {
+		for batch := range m.exitBatchSizes.ScanPartition(partitionIndex) {
+			lines = append(lines, fmt.Sprint("exit batch ", *batch))
+		}
 	}
 	slices.Sort(lines)
 	return lines

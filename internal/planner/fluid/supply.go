@@ -41,14 +41,15 @@ type Supply struct {
 	// the processor's cache, so many updates together cost little more than one.
 	pending []supplyChange
 	// pendingIndexes finds most pending changes by a hash of their time. In a busy fleet, many have the same.
-	pendingIndexes [256]uint8
+	pendingIndexes [1 << pendingIndexBits]uint16
 	// batch is nil unless it sums, by time, the changes that wait for EndBatch.
 	batch map[int64]int64
 }
 
 type supplyChange struct{ time, power int64 }
 
-const maxPendingChanges = 128
+// A cut of a large fleet changes about as many distinct times as maxPendingChanges.
+const maxPendingChanges, pendingIndexBits = 1024, 12
 
 // AddChange changes the free power by power from time on. It ignores a time that has passed.
 func (s *Supply) AddChange(time, power int64) {
@@ -59,12 +60,12 @@ func (s *Supply) AddChange(time, power int64) {
 		s.batch[time] += power
 		return
 	}
-	slot := &s.pendingIndexes[uint64(time)*0x9e3779b97f4a7c15>>56]
+	slot := &s.pendingIndexes[uint64(time)*0x9e3779b97f4a7c15>>(64-pendingIndexBits)]
 	if int(*slot) < len(s.pending) && s.pending[*slot].time == time {
 		s.pending[*slot].power += power
 		return
 	}
-	*slot = uint8(len(s.pending))
+	*slot = uint16(len(s.pending))
 	s.pending = append(s.pending, supplyChange{time, power})
 	if len(s.pending) == maxPendingChanges {
 		s.applyPending()
