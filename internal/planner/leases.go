@@ -222,7 +222,7 @@ func (p *Planner) renewLeases(now int64, tasks ...*ledgerpb.Task) bool {
 	requestLeases := func(tasks []*ledgerpb.Task) *ledgerpb.Transaction {
 		transaction := p.committer.NewTransaction(now)
 		for _, old := range tasks {
-			task := lifecycle.CopyTask(old)
+			task := copyForResumption(old)
 			preemption.RequestLease(now, task)
 			task.Lease.IsInitial = task.Lease.IsInitial || old.Lease == nil
 			transaction.Tasks = append(transaction.Tasks, task)

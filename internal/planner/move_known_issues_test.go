@@ -7,17 +7,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
-func TestSignalledJobContinuesAfterACutThatOutlastsItsGracePeriod(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.cutDuringSignalledMove(2*second, 3*second)
-
-	var violation error
-	if power := s.sumPower("a"); power != 1500 {
-		violation = fmt.Errorf("power=%d W after the cut, expected 1500 W", power)
-	}
-	require.ExpectedFailure(t, "cut-stalls-move", violation)
-}
-
 func TestSignalledTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.transferSavePastDeadline()

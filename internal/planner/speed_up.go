@@ -124,7 +124,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 	if !found && (isCovered || old.Move != nil || preemption.GetReleaseTime(old) == Never) {
 		return false
 	}
-	task := lifecycle.CopyTask(old)
+	task := copyForResumption(old)
 	if !found {
 		return p.continueUntilEviction(now, task) && p.committer.CommitTasks(now, task) == nil
 	}
@@ -141,13 +141,13 @@ func isInGap(now int64, task *ledgerpb.Task) bool {
 	return ledger.FindSegment(task.Reservation, now) == nil && lifecycle.GetReservationEnd(task) > now
 }
 
-// resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it.
+// resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it, or need power to save before they do.
 func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 	for _, entry := range slices.Clone(cell.slowed) {
 		if entry.isCovered || entry.isOverrunning {
 			continue
 		}
-		if old := p.state.Task(entry.id); old.GetMove() != nil {
+		if old := p.state.Task(entry.id); old != nil && (old.Move != nil || ledger.SavesOnStopSignal(old) && old.Phase == ledger.PhaseActive) {
 			p.speedUpTask(now, cell, old, false)
 		}
 	}
@@ -155,18 +155,27 @@ func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 
 // mayResumeDuringMove reports whether a moving task that has lost its reservation may get another on its source. A job that saves
 // on its stop signal needs power for its grace period, and could not save later work. For any other job, only an evacuation's
-// target was chosen for a run during the transfer.
+// target was chosen for a run during the transfer. A new profile ends a move that would discard work; see copyForResumption.
 func mayResumeDuringMove(now int64, task *ledgerpb.Task) bool {
 	move := task.Move
-	if move.Target == "" {
-		return false
+	if move.DiscardsWork || move.Target == "" {
+		return move.DiscardsWork
 	}
 	if !ledger.SavesOnStopSignal(task) {
 		return move.IsEvacuation
 	}
 	// The signal follows the staging, whose end the ledger does not record.
 	mayBeInGrace := now < move.StartedAt+task.Spec.StopGracePeriod || ledger.RequiresStaging(task)
-	return mayBeInGrace && now < move.GraceDeadline && !wasDeferredBeforeMove(task)
+	return mayBeInGrace && now < move.GraceDeadline
+}
+
+// copyForResumption returns the next revision of old for a new profile on its cell. With that power
+// the job can save, so a move that would discard its work is aborted.
+func copyForResumption(old *ledgerpb.Task) *ledgerpb.Task {
+	if old.Move.GetDiscardsWork() {
+		return lifecycle.WithoutMove(old)
+	}
+	return lifecycle.CopyTask(old)
 }
 
 // mayBeFaster reports whether free load could still help one of the tasks.

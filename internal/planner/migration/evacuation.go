@@ -44,7 +44,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		case !ledger.IsStarted(task), ledger.AwaitsStart(task, now) && lifecycle.IsConnected(m.state, task.Cell):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case ledger.HasJobExited(task), ledger.IsStopping(task), !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
-		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime):
+		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime), lacksPowerToSave(now, task) && m.mayAwaitPower(now, task):
 		case task.Move == nil && max(m.moveRetryTimes[task.Id], m.searchRetryTimes[task.Id]) <= now && lifecycle.IsConnected(m.state, task.Cell):
 			queue = append(queue, task)
 		}

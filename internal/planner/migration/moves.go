@@ -90,7 +90,7 @@ func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
 	move.Attempt, move.StartedAt, move.ExpiresAt = transaction.Sequence, now, now+minMoveTimeout
-	task.Move, move.SkipsStaging = move, m.mustSkipStaging(task)
+	task.Move, move.SkipsStaging, move.DiscardsWork = move, m.mustSkipStaging(task), lacksPowerToSave(now, task)
 	if target.Cell != nil {
 		move.Target, move.Reservation = target.Cell.Record.Name, target.Profile
 	}
@@ -283,6 +283,9 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 	}
 	if task.Move == nil || task.Move.Attempt != report.MoveAttempt {
 		return &ledgerpb.Result{}
+	}
+	if report.LacksPower {
+		return m.handleLackOfPower(now, task)
 	}
 	m.recordChainFailure(now, task, report.FailedCell)
 	if len(task.Spec.Inputs) > 0 && report.FailedCell == task.Move.Target {

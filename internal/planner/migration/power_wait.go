@@ -1,0 +1,57 @@
+package migration
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A job that saves only on its stop signal needs power to keep its work. If it has none, it waits on its cell like any
+// dropped job, whatever the reason for its move, and whether or not that has begun. Only Move.DiscardsWork ends the wait.
+
+// lacksPowerToSave reports whether the task's job saves only on its stop signal, and its profile has no power at now.
+func lacksPowerToSave(now int64, task *ledgerpb.Task) bool {
+	return ledger.SavesOnStopSignal(task) && lifecycle.GetGracePeriod(now, task) == 0
+}
+
+// handleLackOfPower answers the report that the job of a moving task cannot respond to its stop signal.
+// An abort frees the target and the pipeline for the time of the wait.
+func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Result {
+	task := lifecycle.WithoutMove(old)
+	switch {
+	case old.Move.DiscardsWork:
+		return commit.EmptyResult
+	case !m.mayAwaitPower(now, old):
+		task.Move = ledger.CopyMessage(old.Move)
+		task.Move.DiscardsWork = true
+	case !lacksPowerToSave(now, old):
+		return commit.EmptyResult // The cell has sensed a cut that is not yet published, so another move would begin at once.
+	}
+	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
+}
+
+// mayAwaitPower reports whether a suspended job should wait for its power instead of restarting elsewhere from its last checkpoint.
+// It waits until [lifecycle.ComputeWaitEnd], and for at most half of the time that a maintenance leaves.
+// If a restart would miss its deadline, only the wait can help it. A job on a faulty cell does not wait.
+func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
+	cell := m.state.Cell(task.Cell).Record
+	if task.Spec.ForbidSuspension || m.isFailing(task.Cell) || cell.Agent.GetSensorLost() || ledger.IsQuarantined(cell) {
+		return false
+	}
+	suspendedAt := max(task.Decision.DecidedAt, task.Move.GetStartedAt())
+	for _, segment := range ledger.GetProfile(task) {
+		if segment.End <= now {
+			suspendedAt = max(suspendedAt, segment.End)
+		}
+	}
+	transferTime := m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
+	if windows := cell.MaintenanceWindows; len(windows) > 0 && 2*now >= suspendedAt+windows[0].Start-signalledTransferFactor*transferTime {
+		return false
+	}
+	dropped := lifecycle.CopyTask(task)
+	lifecycle.ReplaceProfile(now, dropped, nil)
+	dropped.Decision = &ledgerpb.Decision{DecidedAt: suspendedAt}
+	isRestartLate := lifecycle.EstimateLostWork(now, dropped, lifecycle.InterruptionMove) > 0 && lifecycle.ComputeLatestHandoff(now, dropped) < now
+	return isRestartLate || now < lifecycle.ComputeWaitEnd(now, dropped, transferTime)
+}
