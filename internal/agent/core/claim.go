@@ -94,6 +94,16 @@ func (c *Cell) deriveClaimedTask(dispatched *ledgerpb.Task, claimed *ledgerpb.Cl
 	return task
 }
 
+// chooseBaseSequence returns the sequence after which a new instance, which restores content, numbers its versions.
+// Holders never replace a version, and a rolled-back disk may have used a granted epoch before. So an instance under
+// a claim begins at its task's age in milliseconds, which exceeds every sequence of that earlier use.
+func (c *Cell) chooseBaseSequence(j *job, content *ledgerpb.Content) uint64 {
+	if j.claim == nil {
+		return content.GetSequence()
+	}
+	return max(content.GetSequence(), uint64(max(0, c.getLedgerTime()-j.task.SubmittedAt)))
+}
+
 // advanceClaim takes the next step of the job's claim. It returns false if the job has nothing else to do until the claim is decided.
 func (c *Cell) advanceClaim(j *job) bool {
 	cl, record := j.claim, j.record

@@ -283,7 +283,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 		j.instance = instance{
 			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
 			workDone: restored.GetWorkDone(), workTime: c.now, capturedWork: restored.GetWorkDone(),
-			lastSequence: restored.GetContent().GetSequence(), outputCount: restored.GetOutputCount(),
+			lastSequence: c.chooseBaseSequence(j, restored.GetContent()), outputCount: restored.GetOutputCount(),
 			progressAt: c.now + firstProgressDelay, restoreReportAt: c.now + restoreReportInterval,
 		}
 		if restored != j.task.Checkpoint {

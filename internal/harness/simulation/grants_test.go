@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -82,51 +80,39 @@ func TestResultsOfACellThatFailsOutOfContactReachItsPartners(t *testing.T) {
 	})
 }
 
-// reuseResetGrants runs the victim's jobs twice under their reset epoch, since a rollback erases their claims. Both results of a job have the same version.
-func (f scriptedFleet) reuseResetGrants() []*request {
-	f.victim.announceGap(10*time.Second, 200*time.Second)
-	requests := f.submitJobs(12, 40*time.Second, time.Hour)
-	f.runFor(25 * time.Second)
-	rollBack := f.victim.injectRollback(0)
-	f.victim.crash()
-	f.victim.start()
-	f.runFor(60 * time.Second)
-	rollBack()
-	return requests
-}
-
-func TestReplicasRefuseAnotherResultOfAReusedGrant(t *testing.T) {
-	runFleetScript(t, func(f scriptedFleet) {
-		requests := f.reuseResetGrants()
-		f.waitForSuccess(10*time.Minute, requests)
-		for _, r := range requests {
-			object := f.shard.objects[f.shard.findTask(r.key.RequestId).Id]
-			for _, replica := range object.Replicas {
-				f.require(!replica.Verified || !f.fleet.findCell(replica.Cell).disk.hasConflict(object.Id, object.Content),
-					"the ledger counts the copy of object %d on %s, which has other data", object.Id, replica.Cell)
-			}
-		}
-		f.require(f.fleet.counters["conflicting pushes refused"] > 0, "no push has conflicted with a version of the first instance")
-	})
-}
-
+// The victim runs its jobs twice under their reset epoch, since a rollback erases their claims. No cell can replace a holder.
 func TestResultOfAReusedGrantIsAcknowledgedWithoutASpareCell(t *testing.T) {
-	var violation error
+	reusedCount := 0
 	runFleetScript(t, func(f scriptedFleet) {
-		if len(f.fleet.cells) != 4 {
-			return
+		for _, spare := range f.fleet.cells[3:] {
+			spare.injectDrain(0)
 		}
-		undrain := f.fleet.cells[3].injectDrain(0)
 		f.runFor(time.Second)
-		requests := f.reuseResetGrants()
-		f.runFor(10 * time.Minute)
+		f.victim.announceGap(10*time.Second, 200*time.Second)
+		requests := f.submitJobs(12, 40*time.Second, time.Hour)
+		f.runFor(25 * time.Second)
+		resetEpochs := map[*request]uint64{}
 		for _, r := range requests {
-			if task := f.shard.findTask(r.key.RequestId); task.Status != ledgerpb.Status_STATUS_SUCCEEDED {
-				violation = fmt.Errorf("seed %d has %v after 10 minutes, expected its success", f.seed, taskSummary{task})
+			if task := f.shard.findTask(r.key.RequestId); task.Cell == f.victim.name {
+				resetEpochs[r] = task.Dispatch.GetResetEpoch()
 			}
 		}
-		undrain()
-		f.waitForSuccess(5*time.Minute, requests)
+		rollBack := f.victim.injectRollback(0)
+		f.victim.crash()
+		f.victim.start()
+		f.runFor(60 * time.Second)
+		rollBack()
+
+		f.waitForSuccess(10*time.Minute, requests)
+
+		f.require(f.fleet.counters["conflicting pushes refused"] == 0, "a push has conflicted with a version of the first instance")
+		for _, r := range requests {
+			if f.shard.findTask(r.key.RequestId).Epoch == resetEpochs[r] {
+				reusedCount++
+			}
+		}
 	})
-	require.ExpectedFailure(t, "reused-grant-blocks-result", violation)
+	if reusedCount == 0 {
+		t.Error("no task has succeeded under a reset epoch, expected some")
+	}
 }
