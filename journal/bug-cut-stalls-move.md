@@ -15,6 +15,43 @@ A job that a cut had sent to another cell over a busy backplane was rejected, al
 
 The abort is that late because, under a limit that oscillates, an abort at each rise would keep a job from ever reaching a stable cell.
 
-**Cost.** A job whose rebalancing is aborted has 2 s of slack left. With an agent of an earlier release, a save counts only if it precedes the end of the pre-copy. [Some stalls remain](open-issues-moves.md#a-cut-stalls-a-move).
+**Cost.** A job whose rebalancing is aborted has 2 s of slack left. With an agent of an earlier release, a save counts only if it precedes the end of the pre-copy. Longer cuts needed [another mechanism](#one-wait-for-every-move).
 
 **Tests.** `TestSignalledJobContinuesAfterAShortCutDuringItsMove`, `TestGracePeriodContinuesWhenPowerReturnsDuringThePrecopy`, `TestOverrunningJobContinuesAfterAShortCutDuringItsEvacuation` and `TestSlowRebalancingIsAbortedOnlyBeforeItCostsTheDeadline`.
+
+## One wait for every move
+
+That fix and [the next](bug-short-cut-discards-grace-period.md) left the agent with a timeout of its own, for drains only, which judged slack without the planner's knowledge and caused [four regressions](bug-power-wait-costs-deadline.md).
+The cause was common to all cases: a move is planned for a job that saves, and the agent went on without the save. Now only the planner lets a move discard work, in `Move.discards_work`.
+
+- The grace period elapses only with power. Without power, the source holds the move and reports that.
+- The planner aborts the move, and the job waits by the rule of every dropped job. A drain of a suspended job waits by the same rule. A cut that the ledger lacks leaves the move waiting, since another would begin at once.
+- A move that discards work ends as soon as its source can cover the job again.
+
+The agent's timeout, and its second mechanism that dropped a pre-copy when power returned, are deleted.
+
+| Other option | Why it was not built |
+| --- | --- |
+| The move waits in the agent for the whole time | It would hold its target's reservation, and a slot of its platform's pipeline, for hours. |
+| The planner aborts at the handoff | The job would first stay suspended for the transfer of a state that it is about to replace. |
+| An eviction record for drains | An eviction names who takes a job's power, and when. Nobody takes that of a drained job, and the loss was in the move, which evictions share. |
+
+An abort had been refused because a signalled instance without a move would run its remaining work twice. That guess was out of date: the driver ends such an instance at its next call.
+
+On real processes, a job of 300 W has run for 22 s, and needs 3 s of its grace period of 10 s to save. These are single runs, six clusters at a time on three cores.
+
+| Event | 0.3.0 resumes at | Now |
+| --- | --- | --- |
+| A drain, and 1.2 s later a cut of 1.5 s | Step 21 | Step 22 |
+| The same, with too little slack for a restart | Step 0, and is rejected | Step 21 |
+| A drain, and a cut of 15 s | Step 0 | Step 21 |
+| A drain 1 s into a cut of 9 s | Step 0 | Step 28 |
+| A cut of 8 s with 2 s of notice | Step 0 | Step 22 |
+| A drain, and a lasting cut | Step 0, after 10 s | Step 0, after 25 s |
+
+**Cost.** Under a lasting cut, a drain waits for as long as the unsaved work took. A job whose restart misses its deadline by its declaration stays, as it would without a move, although it may need less than it declared.
+A job that loses no work by its move still waits for the transfer after its cut has ended, as its target's reservation assumes.
+
+The simulated programs save all of their work in every capture, so the simulation had counted these moves as lossless. It now sees the loss if such a job waits and is then evicted.
+
+**Tests.** `planner/power_wait_test.go`, `core.TestGracePeriodContinuesAfterACutOfAnyLength`, `core.TestLackOfPowerIsReportedUntilThePlannerAnswers` and `core.TestMoveStopsWaitingForPower`. They replace the tests of the agent's timeout and of the pre-copy.

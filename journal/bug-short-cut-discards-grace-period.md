@@ -33,6 +33,6 @@ All twelve tasks succeeded. The script looks for the move only after a short cut
 
 **A second bug.** An agent got a changed cell record only if some other field had changed too, so it could miss a new or cancelled maintenance window. Its backfill out of contact depends on those windows.
 
-**Cost.** Under a lasting cut, a drain takes up to 10 s longer. [Longer cuts, and other moves](open-issues-moves.md#a-cut-stalls-a-move), still lose the work.
+**Cost.** Under a lasting cut, a drain takes up to 10 s longer. Longer cuts, and other moves, lost the work until [the planner took over the wait](bug-cut-stalls-move.md#one-wait-for-every-move).
 
 **Tests.** `core.TestEvacuationKeepsItsGracePeriodThroughAShortCut`, `core.TestEvacuationStopsWaitingForPower` and `schedule.TestAgentGetsEachChangeOfItsMaintenanceWindowsAndQuarantine`.

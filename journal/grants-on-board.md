@@ -47,4 +47,14 @@ The simulated holders kept both and restored the first. That was an error of the
 the trees with the ledger's before it counts or restores a copy. The simulated cells now do both, and the checker is unchanged.
 
 The refusals have a cost, since the holder keeps the first version and must be replaced. With three usable cells, one of three scripted fleets had not finished after 70 minutes (`reused-grant-blocks-result`).
-A fix must let a holder delete a version that the ledger has never counted, which was too large a change for this release.
+It seemed that a holder must delete a version that the ledger has never counted, which was too large a change for 0.3.0. But the cause is only that two contents have one name.
+
+| Option | Verdict |
+| --- | --- |
+| A push replaces a version that the ledger does not count | Not built. The holder's record may lag, so it could replace a counted copy. |
+| The source stores the version again under a higher sequence after a refusal | Not built. A result is durable with its sequence, and each refusal costs a transfer. |
+| A random first sequence | Not built. The second run could number below the first, whose versions a holder would then keep. |
+| An instance under a claim numbers its versions from its task's age in milliseconds | Chosen. A rollback returns the disk, but not the clock. |
+
+The sequence that users see jumps. If the clock is rolled back too, a conflict needs both runs to begin within as many milliseconds as they have versions, and holders refuse it as before.
+`TestResultOfAReusedGrantIsAcknowledgedWithoutASpareCell` requires success without any conflict, on three usable cells.

@@ -85,15 +85,6 @@ A third attempt tried the two ways to keep space for a job, outside Umbra and on
 
 Neither was kept, and the issue stays open.
 
-## A cut stalls a move
-
-`cut-stalls-move` is [fixed in part](bug-cut-stalls-move.md). The last of these cases is narrowed. No code was tried for the others.
-
-- After the grace period, a late save would follow a pre-copy of the previous state, so the move would take two transfers and could miss a deadline that it meets now.
-- A job that runs during a rebalancing adds a last delta for which its target's reservation has no time.
-- A move without a target ends in a fence, whatever the limit does.
-- With nothing to pre-copy, the handoff commits within 0.1 s of a cut, so a cut of 1.5 s ends a grace period of 30 s. Only a drain [waits for the power](bug-short-cut-discards-grace-period.md), for up to 10 s, and only if a restart has slack.
-
 ## A move outlasts its deadline
 
 `move-outlasts-deadline` is [fixed](bug-move-outlasts-deadline.md), except for a job that saves only on its stop signal. There the fix failed and was undone: the abort [discarded the save](bug-deadline-abort-discards-save.md), which is worse than a late rejection.
