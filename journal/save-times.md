@@ -92,7 +92,6 @@ Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated b
   Reserving the grace period with the first extension does not work: the agent reports the overrun only when that extension is used up.
   It also remains for a window whose claim on a lease arises late. Only the first lease of an overrun postpones a window; `ReconcileCell` would have to do that for every claim.
   A critical task does not wait for a suspended job's power. Under a quota its window would hold the quota that the job needs, so that wait was not built.
-- `extension-costs-deadline` is new. Extensions of half the time to the deadline would leave slack, but others could then reserve behind the job. That was not tried.
 - `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.
 - Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
   One still controls something: only rejections with `DEADLINE_UNREACHABLE` count toward a tenant's trial. The others choose the text of a message.

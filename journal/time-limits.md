@@ -22,3 +22,18 @@ The 10 of those seeds that still failed at 560e578f pass, and so do 5 more from 
 
 A cell ended a job without a profile from 1 s before its deadline (`deadline-ends-job-early`), because the planner would otherwise fail it first, without its result.
 The planner now leaves the deadline to the cell, which waits for an extension until then. The audit allowed 3 s for this, and now allows only its clock tolerance.
+
+## An extension is a guess
+
+**Problem.** A job that outlasts its plan gets half of its run time more, up to its deadline. That work then counted as needed, so any suspension, and any restart,
+made the deadline unreachable (`extension-costs-deadline`; contention seeds 4108469 and 4114728). An extension that did not fit whole was not given at all: a job that was
+4 minutes into its run lost the free minute before a window.
+
+| Option | Result |
+| --- | --- |
+| Extend by half of the time to the deadline | Not built. It survives one short suspension, and others can reserve behind the job. |
+| Leave the record, and ignore the extension in `ComputeExpiry` | Not built. The waiters, the fill and the moves would still ask for all of it. |
+| Cut the extension to 1 s when the job loses its profile or its instance | Chosen. A waiting lease has the same rule, and every reader of the record follows without a change. |
+
+With that alone, a job before a window would take 1 s at a time, with two decisions each. So an extension that fits nowhere is halved until it fits the free load of its own cell.
+It preempts nothing for that, and a job with `forbid_suspension` keeps that load for its save.

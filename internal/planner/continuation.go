@@ -15,7 +15,7 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	if p.retryOnOwnCell(now, old) || !lifecycle.IsConnected(p.state, old.Cell) || p.recallDispatch(now, old) || p.moveTask(now, old) {
 		return
 	}
-	if p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now || !ledger.IsAccepting(old.Decision.Outcome) && !preemption.IsFrozenForSave(old) {
+	if p.continueWithShorterExtension(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now || !ledger.IsAccepting(old.Decision.Outcome) && !preemption.IsFrozenForSave(old) {
 		return
 	}
 	task := lifecycle.CopyTask(old)

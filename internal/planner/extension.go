@@ -26,6 +26,8 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	limit := max(spec.MaxDuration, task.EstimatedDuration) + ledger.OverrunGrace - runTime
 	if ledger.IsOverrunning(task) {
 		limit = lifecycle.MinOverrunStep
+	} else if ledger.IsStarted(task) && !ledger.IsAccepting(task.Decision.Outcome) {
+		limit = min(limit, lifecycle.MinOverrunStep)
 	}
 	extension := min(max(minExtension, runTime/2), spec.Deadline-now-lifecycle.ProfilePadding, limit)
 	if extension <= 0 {
@@ -33,6 +35,25 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	}
 	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
 	return true
+}
+
+// continueWithShorterExtension halves the extension of old, a started task that no profile covers, until it fits the free load
+// of its cell. It reports whether it has replaced the record. A job that forbids suspension keeps that load for its save.
+func (p *Planner) continueWithShorterExtension(now int64, old *ledgerpb.Task) bool {
+	if ledger.IsOverrunning(old) || old.Spec.ForbidSuspension || old.Eviction != nil || old.ExtraWork == 0 {
+		return false
+	}
+	task, workDone := lifecycle.CopyTask(old), ledger.EstimateWorkDone(old, now)
+	for runTime := lifecycle.ComputeRemainingWork(now, old) / old.Spec.Power / 2; runTime >= lifecycle.MinOverrunStep; runTime /= 2 {
+		previousWork := task.ExtraWork
+		if lifecycle.LimitExtension(task, workDone, runTime); task.ExtraWork == previousWork {
+			break
+		}
+		if displaced, isContinued := p.continueTask(now, task, preemption.LevelNone); isContinued {
+			return p.committer.CommitTasks(now, append(displaced, task)...) == nil
+		}
+	}
+	return false
 }
 
 // mayExtendReservation reports whether a started task may get more of its cell's load. Unless it was

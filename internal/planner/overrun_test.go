@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -120,19 +118,4 @@ func TestGracePeriodDoesNotExcludeCriticalTask(t *testing.T) {
 	s.submit("urgent", 1800, 30*second, 35*second, asCritical)
 	s.advance(35 * second)
 	s.expectStatus("urgent", pb.Status_STATUS_SUCCEEDED)
-}
-
-func TestSuspendedJobWaitsAlthoughItsExtensionReachesItsDeadline(t *testing.T) {
-	s := newTestShard(t, 1, 1)
-	s.submit("job", 1000, minute, 90*second, withLongMaxDuration, asBatch)
-	s.advanceEndless("job", 61*second)
-
-	s.submit("other/critical", 1000, 2*second, 5*second, asCritical)
-	s.advance(second)
-
-	var violation error
-	if task := s.tasks["job"]; ledger.IsFinished(task) {
-		violation = fmt.Errorf("decision = %v, expected a job that may need 1 s more to wait for the 26 s that remain", task.Decision)
-	}
-	require.ExpectedFailure(t, "extension-costs-deadline", violation)
 }

@@ -31,7 +31,8 @@ func RewindProgress(now int64, task *ledgerpb.Task) {
 
 // ComputeRestartExpiry returns when the task would expire if it had to resume from checkpoint, which may be nil.
 func ComputeRestartExpiry(task *ledgerpb.Task, checkpoint *ledgerpb.Checkpoint) int64 {
-	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: checkpoint.GetWorkDone()}
+	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, Prediction: task.Prediction, WorkDone: checkpoint.GetWorkDone()}
+	LimitExtension(restarted, task.WorkDone, MinOverrunStep)
 	TrimOverrun(restarted, restarted.WorkDone)
 	return ComputeExpiry(restarted)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// MinOverrunStep is the least run time, in milliseconds, that an overrunning job accepts. It is all
+// MinOverrunStep is the least run time, in milliseconds, that a job accepts beyond its planned duration. It is all
 // the work that the job has while it waits, so it is rejected only shortly before its deadline.
 const MinOverrunStep = 1_000
 
@@ -28,7 +28,18 @@ func ReplaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
 		}
 	} else {
 		task.Reservation = segments
+		if len(segments) == 0 {
+			LimitExtension(task, task.WorkDone, MinOverrunStep)
+		}
 	}
+}
+
+// LimitExtension lowers the total work of task, a new record, to runTime beyond workDone, but not below what it was first planned for.
+// An extension is a guess at what the job needs, so the part that the job has not used must never cost it its deadline.
+func LimitExtension(task *ledgerpb.Task, workDone, runTime int64) {
+	spec := task.Spec
+	plannedTime := max(ledger.GetInitialDuration(task), task.EstimatedDuration) + ledger.OverrunGrace
+	task.ExtraWork = min(task.ExtraWork, max(spec.Power*plannedTime, workDone+spec.Power*runTime)-spec.Power*spec.Duration)
 }
 
 // EndLease leaves task, a new record with a lease, without a profile from now on.
@@ -81,6 +92,7 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 // FenceInstance ends the epoch of task, a new record, and returns its progress to its
 // resume point. The work since then is neither billed nor counted against max_duration.
 func FenceInstance(now int64, task *ledgerpb.Task) {
+	LimitExtension(task, ledger.EstimateWorkDone(task, now), MinOverrunStep)
 	RewindProgress(now, task)
 	task.Epoch = ledger.GetSuccessorEpoch(task)
 	task.Phase, task.Move, task.Lease, task.NeededPower = ledger.PhaseActive, nil, nil, 0
