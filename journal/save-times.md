@@ -94,5 +94,6 @@ Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated b
   A critical task does not wait for a suspended job's power. Under a quota its window would hold the quota that the job needs, so that wait was not built.
 - `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.
 - Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
-  One still controls something: only rejections with `DEADLINE_UNREACHABLE` count toward a tenant's trial. The others choose the text of a message.
+  The last three that controlled something now test the fact itself: a trial counts any rejection of a declaration that misses its deadline, and nomination and updates ask whether admission is paused or a quota binds.
+  `TestNoPlannerCodeBranchesOnAReason` allows a test of a reason only in a function that returns nothing but a cause or a message.
 - The planner has about 26,200 lines without tests, and had 19,315 at a41727b4. That includes pipelines, gaps, lending and devices.

@@ -208,10 +208,16 @@ func computeRatedPower(spec *ledgerpb.Spec, best timeline.Load) int64 {
 	return min(best.Power, spec.Power)
 }
 
+// checkWorkSize returns the limit on the work of any one task, if spec exceeds it.
+func checkWorkSize(spec *ledgerpb.Spec) (lifecycle.Cause, bool) {
+	work := timeline.MulDiv(spec.Power, max(spec.Duration, spec.MaxDuration), 1)
+	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork), work > maxWork
+}
+
 // checkQuotaSize returns the limit that the task exceeds by itself, if any.
 func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
-	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
-		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork), true
+	if cause, isExceeded := checkWorkSize(task.Spec); isExceeded {
+		return cause, true
 	}
 	if p.state.Quota(task.Tenant) == nil && p.state.Policy().DefaultQuota == nil {
 		return lifecycle.Cause{}, false

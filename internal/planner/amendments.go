@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -23,14 +24,18 @@ func refuseAmendment(task *ledgerpb.Task, format string, arguments ...any) *ledg
 
 // refuseRejection returns the refusal of a change whose result, task, is a rejection.
 func refuseRejection(task *ledgerpb.Task) *ledgerpb.Result {
+	return refuseAmendment(task, "%s", describeRejection(task))
+}
+
+func describeRejection(task *ledgerpb.Task) string {
 	switch decision := task.Decision; decision.Reason {
 	case umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:
-		return refuseAmendment(task, "its dependency %q did not succeed", decision.Dependency)
+		return fmt.Sprintf("its dependency %q did not succeed", decision.Dependency)
 	case umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED,
 		umbrav1.ReasonCode_REASON_CODE_REQUIREMENTS_UNMET, umbrav1.ReasonCode_REASON_CODE_POWER_BELOW_DEVICES:
-		return refuseAmendment(task, "it would be rejected with %s", decision.Reason)
+		return fmt.Sprintf("it would be rejected with %s", decision.Reason)
 	}
-	return refuseAmendment(task, "it could not finish by deadline=%s", formatTime(task.Spec.Deadline))
+	return "it could not finish by deadline=" + formatTime(task.Spec.Deadline)
 }
 
 func formatTime(unixMilliseconds int64) string {
@@ -56,8 +61,11 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {
 		return refuseAmendment(task, "max_duration is less than the %v that it has been granted", time.Duration(max(spec.Duration, grantedTime))*time.Millisecond)
 	}
-	// A lower quota revokes nothing, so it binds no task that has started.
-	if cause, isExceeded := p.checkQuotaSize(task); isExceeded && (task.StartedAt == 0 || cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
+	cause, isExceeded := checkWorkSize(spec)
+	if task.StartedAt == 0 { // A lower quota revokes nothing, so it binds no task that has started.
+		cause, isExceeded = p.checkQuotaSize(task)
+	}
+	if isExceeded {
 		return refuseAmendment(task, "it would be rejected with %s", cause.Reason)
 	}
 	return nil
@@ -149,11 +157,6 @@ func (p *Planner) reviewWindow(now int64, old, task *ledgerpb.Task) ([]*ledgerpb
 	return nil, true
 }
 
-func setCause(decision *ledgerpb.Decision, cause lifecycle.Cause) {
-	decision.Reason, decision.Resource = cause.Reason, cause.Resource
-	decision.Requested, decision.Available = cause.Requested, cause.Available
-}
-
 // isWindowInTime reports whether the task's advance reservation starts and ends within the margins of its deadline.
 func isWindowInTime(task *ledgerpb.Task) bool {
 	return max(task.Reservation[0].Start+lifecycle.RejectionMargin, lifecycle.GetReservationEnd(task)+lifecycle.MinFinishMargin) <= task.Spec.Deadline
@@ -165,7 +168,7 @@ func restateDecision(now int64, task *ledgerpb.Task) {
 	decision.Version++
 	decision.DecidedAt, decision.Verdict = now, nil
 	if ledger.IsAccepting(decision.Outcome) {
-		setCause(decision, taskUpdated)
+		lifecycle.SetCause(decision, taskUpdated)
 	}
 	task.Decision = decision
 }

@@ -253,7 +253,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if ledger.IsStarted(old) {
 		return start == now && p.pullTask(now, old, cell)
 	}
-	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.fleet.isHeldFromTask(now, old, cell) {
+	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(now, old, cell.Cell); isBlocked {

@@ -33,10 +33,14 @@ type nomination struct {
 
 // checkPolicy returns why the task may not get a reservation now, whatever is free.
 func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
-	if p.state.Policy().AdmissionPaused && task.StartedAt == 0 {
+	if p.isAdmissionPaused(task) {
 		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED}, true
 	}
 	return p.checkQuota(task, owner)
+}
+
+func (p *Planner) isAdmissionPaused(task *ledgerpb.Task) bool {
+	return p.state.Policy().AdmissionPaused && task.StartedAt == 0
 }
 
 func (p *Planner) getShortBacklog() int { return max(minShortBacklog, len(p.fleet.all.members)) }
@@ -63,7 +67,7 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 	if !isBlocked {
 		return p.nominateForTarget(now, task, owner)
 	}
-	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
+	if p.isAdmissionPaused(task) {
 		return nomination{cause: cause}
 	}
 	if plan := p.planQuotaPreemption(now, task, owner); plan.victims != nil || plan.waitEnd != 0 {
@@ -204,13 +208,18 @@ func (s *search) nominateBest() nomination {
 // nominateIncoming proposes the plan's preemption, for the task that AddTask has added.
 func (p *Planner) nominateIncoming(now int64, plan *preemption.Plan, task *ledgerpb.Task) nomination {
 	victims := plan.ListRevisions()
+	return nomination{cell: p.fleet.cells.Get(plan.Cell.Name), profile: plan.Incoming, victims: victims, cause: p.findIncomingCause(now, plan, task)}
+}
+
+// findIncomingCause returns what keeps the plan's incoming task from running as it has requested.
+func (p *Planner) findIncomingCause(now int64, plan *preemption.Plan, task *ledgerpb.Task) lifecycle.Cause {
 	start := max(now, task.Spec.EarliestStart)
 	cause := plan.FindIncomingShortfall(task, start)
 	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && plan.Incoming[0].Start > max(start, now+lifecycle.StartLead) {
 		// The task waits for a footprint, or for what its victims still hold.
-		cause = p.findBlockingCause(now, task, p.fleet.cells.Get(plan.Cell.Name), false)
+		return p.findBlockingCause(now, task, p.fleet.cells.Get(plan.Cell.Name), false)
 	}
-	return nomination{cell: p.fleet.cells.Get(plan.Cell.Name), profile: plan.Incoming, victims: victims, cause: cause}
+	return cause
 }
 
 // nominateWait proposes that the search's task waits until start.

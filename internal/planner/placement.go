@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -78,9 +79,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 		return false
 	}
 	if blockingCause, isBlocked := p.checkHost(s.task, cell); isBlocked {
-		if s.blockingCause.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
-			s.blockingCause = blockingCause
-		}
+		s.blockingCause = cmp.Or(s.blockingCause, blockingCause)
 		return false
 	}
 	if s.demand.LatestStart > s.now && s.task.Cell != cell.name && !ledger.IsStarted(s.task) && cell.TaskCount() >= maxTasksForAdvanceReservation {

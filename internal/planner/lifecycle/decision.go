@@ -35,6 +35,20 @@ func (c Cause) WithReason(reason umbrav1.ReasonCode) Cause {
 	return c
 }
 
+// OrElse returns c, or fallback if c names no obstacle.
+func (c Cause) OrElse(fallback Cause) Cause {
+	if c.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED || c.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		return fallback
+	}
+	return c
+}
+
+// SetCause replaces the cause of decision, which no record has yet.
+func SetCause(decision *ledgerpb.Decision, cause Cause) {
+	decision.Reason, decision.Resource = cause.Reason, cause.Resource
+	decision.Requested, decision.Available = cause.Requested, cause.Available
+}
+
 // shortfallCauses has the reason code and the public name of each resource.
 var shortfallCauses = [timeline.ResourceCount]Cause{
 	timeline.Power:   {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, Resource: umbrav1.Resource_RESOURCE_POWER},
@@ -77,12 +91,11 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 		return
 	}
 	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES
-	if change := decision.Changes[0]; cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
-		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
-		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
-		decision.Available = ComputePeriodicRate(task, change.Granted)
+	if change := decision.Changes[0]; change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
+		availableRate := ComputePeriodicRate(task, change.Granted)
 		// Both rates are rounded down, so those of two close intervals may be equal.
-		decision.Requested = max(ComputePeriodicRate(task, change.Requested), decision.Available+1)
+		requestedRate := max(ComputePeriodicRate(task, change.Requested), availableRate+1)
+		SetCause(decision, cause.OrElse(NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH, requestedRate, availableRate)))
 	}
 }
 

@@ -144,10 +144,8 @@ func FinishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
 // RejectTask finishes task, a new record, and returns its rejection for the caller to add suggestions.
 // The work after its checkpoint is discarded, and so is not billed.
 func RejectTask(now int64, task *ledgerpb.Task, cause Cause) *ledgerpb.Decision {
-	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
-		// No budget has kept the task waiting, so only its time has run out.
-		cause = Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE}
-	}
+	// If no budget has kept the task waiting, only its time has run out.
+	cause = cause.OrElse(Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE})
 	FinishTask(now, task, ledgerpb.Status_STATUS_REJECTED)
 	task.WorkDone = task.Checkpoint.GetWorkDone()
 	return AddDecision(now, task, umbrav1.Outcome_OUTCOME_REJECTED, cause)

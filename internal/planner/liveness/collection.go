@@ -70,13 +70,17 @@ func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, cause lifecycle.Ca
 	if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
 		return false
 	}
-	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET && fenced.RejectionReason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
-		fenced.RejectionReason, fenced.RejectionResource = cause.Reason, cause.Resource
-		fenced.RejectionRequested, fenced.RejectionAvailable = cause.Requested, cause.Available
-	}
+	cause = getRejectionCause(fenced).OrElse(cause.OrElse(lifecycle.Cause{}))
+	fenced.RejectionReason, fenced.RejectionResource = cause.Reason, cause.Resource
+	fenced.RejectionRequested, fenced.RejectionAvailable = cause.Requested, cause.Available
 	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
 	m.nameSilentPlatform(task.Decision)
 	return true
+}
+
+// getRejectionCause returns the cause with which the task of fenced is rejected if no result arrives. It may be zero.
+func getRejectionCause(fenced *ledgerpb.FencedInstance) lifecycle.Cause {
+	return lifecycle.NewCause(fenced.RejectionReason, fenced.RejectionResource, fenced.RejectionRequested, fenced.RejectionAvailable)
 }
 
 // startCollection makes task, a new record, collect the result of fenced.
@@ -145,8 +149,7 @@ func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledger
 	lifecycle.ReleaseCell(now, task)
 	task.FencedInstance = nil
 	fenced := old.FencedInstance
-	reason := cmp.Or(fenced.RejectionReason, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
-	m.placer.DecideOrRejectWithCause(now, task, lifecycle.NewCause(reason, fenced.RejectionResource, fenced.RejectionRequested, fenced.RejectionAvailable))
+	m.placer.DecideOrRejectWithCause(now, task, getRejectionCause(fenced).OrElse(lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_LOST}))
 	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 

@@ -3,7 +3,6 @@ package profiles
 import (
 	"cmp"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -35,7 +34,7 @@ func planTrial(state *ledger.State, now int64, task *ledgerpb.Task) {
 
 // RecordSubmission notes in transaction if task, the first record of a request with its decision, brings its tenant closer to a trial.
 func RecordSubmission(state *ledger.State, transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
-	if task.Status != ledgerpb.Status_STATUS_REJECTED || task.Decision.Reason != umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE || !mayBeTrial(transaction.Time, task) {
+	if task.Status != ledgerpb.Status_STATUS_REJECTED || task.Prediction.GetInitialDuration() != 0 || !mayBeTrial(transaction.Time, task) {
 		return
 	}
 	if stored := readBucket(state, task.Tenant, tenantBucket); stored.RejectionCount < rejectionsBeforeTrial {
